@@ -36,6 +36,7 @@ then; [docs/](../docs) describes it as it is.
 - [Allocation: the whole depot, or only what a change affects](allocation.md)
 - [Fallbacks that follow the vehicles](offline-fallbacks.md)
 - [A site node: the process, its uplink and its key](site-node.md)
+- [The rules that let a site node grant without the store](site-rules.md)
 - [Charging to a departure time](charge-planning.md)
 - [Steady currents for tapers and outages](steady-currents.md)
 - [Storing departures and tags, and replacing a roster](departures.md)

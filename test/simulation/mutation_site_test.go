@@ -16,6 +16,7 @@ const (
 var (
 	selectSite       = []string{"-run", "^TestSiteSchedules$"}
 	selectSiteOutage = []string{"-run", "^TestSiteOutageSchedules$"}
+	selectNewVehicle = []string{"-run", "^TestEndOfAnOutageStopsNoNewVehicle$"}
 	selectSiteOCPP   = []string{"-run", "^TestSiteOCPPSchedules$"}
 )
 
@@ -118,6 +119,12 @@ var siteMutations = []directedMutation{
 	}}},
 	{selectSiteOutage, mutation{"P4 offline site waits for a division", []edit{
 		{"internal/controller/core/reconciler/totals_stops.go", " || r.site.isStoreLost", ""},
+	}}},
+	{selectNewVehicle, mutation{"P8 late reply ends an assumed vehicle", []edit{
+		{"internal/gateway/core/ocpp/backlog.go", "now.Add(maxRepetitionDelay)", "now.Add(backlogGap)"},
+	}}},
+	{selectNewVehicle, mutation{"P8 status from a draining queue ends an assumed vehicle", []edit{
+		{"internal/gateway/core/ocpp/observe.go", "s.backlog.hasPassedStatus || s.backlog.isBlocked()", "true"},
 	}}},
 	{selectSiteOutage, mutation{"P8 offline limits are safety caps", []edit{
 		{siteFile, "rules.TierOperator", "rules.TierSafety"},

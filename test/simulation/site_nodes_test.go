@@ -53,6 +53,29 @@ func TestSiteSequences(t *testing.T) {
 	}
 }
 
+// The charger reports the stop of the earlier vehicle only once the link has returned.
+func TestEndOfAnOutageStopsNoNewVehicle(t *testing.T) {
+	run := func(w *world) {
+		s := w.stations[0]
+		for _, d := range w.devices {
+			d.setPlugged(false)
+		}
+		s.setDemand(drawOne[int32](w.scheduler, 0, ocppMaxAmps))
+		w.settleSite()
+		end := w.now + 3*time.Minute
+		w.blockUplink(0, end)
+		s.setDemand(ocppMaxAmps)
+		w.runUntil(w.now + w.drawDuration(0, 90*time.Second))
+		s.setDemand(0)
+		w.runUntil(w.now + 10*time.Second)
+		s.setDemand(ocppMaxAmps)
+		w.runUntil(end)
+		w.protectOfflineVehicles(time.Minute)
+		w.runUntil(end + raceDuration)
+	}
+	checkSchedules(t, (*scheduleCount+19)/20, Options{HasSites: true, HasOfflineLimits: true, Features: Features{HasOCPP: true}, runSequence: run})
+}
+
 func TestKnownFaultOfADepartureInAnOutage(t *testing.T) {
 	run := func(w *world) {
 		s := w.stations[0]

@@ -9,6 +9,10 @@ import (
 // backlogGap is the silence after which a charger's queue counts as empty, and the time that a requested status has to arrive.
 const backlogGap = 3 * time.Second
 
+// maxRepetitionDelay replaces backlogGap until the next call of a charger that hides vehicles. It may have
+// given up on the reply that ends its wait, and then sends nothing until it repeats that message.
+const maxRepetitionDelay = time.Minute
+
 // confirmationInterval separates two checks of a transaction that no message has named.
 const confirmationInterval = 10 * time.Second
 
@@ -19,6 +23,8 @@ type backlogState struct {
 	heldSince time.Time
 	// isInherited is set if it did so on its last connection, until its first call. libocpp sends none until that message has timed out.
 	isInherited bool
+	// calledAt is the time of its latest call.
+	calledAt time.Time
 	// endsAt is when its queue counts as empty, or zero.
 	endsAt time.Time
 	// hasPassedStatus is set once a status has arrived since heldSince.
@@ -36,7 +42,7 @@ func (b *backlogState) exists() bool {
 }
 
 func (b *backlogState) recordCall(now time.Time, isQueuedBilling bool) {
-	if b.isInherited = false; isQueuedBilling {
+	if b.isInherited, b.calledAt = false, now; isQueuedBilling || b.endsAt.After(now.Add(backlogGap)) {
 		b.endsAt = now.Add(backlogGap)
 	}
 }
@@ -50,6 +56,9 @@ func (s *Session) stepBacklog(now time.Time) {
 		s.requestStatuses()
 	case !isBlocked && wasBlocked:
 		b.heldSince, b.endsAt = time.Time{}, now.Add(backlogGap)
+		if hidVehicles && now.After(b.calledAt) {
+			b.endsAt = now.Add(maxRepetitionDelay)
+		}
 	}
 	if s.isDue(now, b.endsAt) {
 		b.endsAt, s.isStatusDue = time.Time{}, true

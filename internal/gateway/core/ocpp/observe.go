@@ -136,7 +136,8 @@ func (s *Session) observeStatus(now time.Time, notification connector.Message) {
 	} else if !timestamp.IsZero() && s.observation.hasSetClock {
 		return
 	}
-	s.backlog.hasPassedStatus = true
+	// A status from a queue that is draining may be followed by the stop of an earlier vehicle.
+	s.backlog.hasPassedStatus = s.backlog.hasPassedStatus || s.backlog.isBlocked()
 	if s.station.HandleStatus(now, notification) && s.grants.encoding != nil {
 		s.requestStatuses()
 	}

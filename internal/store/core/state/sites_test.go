@@ -12,9 +12,9 @@ import (
 
 const siteName = "site-north"
 
-func (h *harness) putSiteDepot(chargerIDs ...string) {
+func (h *harness) putSiteDepot(timeZone string, chargerIDs ...string) {
 	depot := newDepot("north", chargerIDs...)
-	depot.HasSite, depot.OfflinePercent = true, new(int32(50))
+	depot.HasSite, depot.OfflinePercent, depot.TimeZone = true, new(int32(50)), timeZone
 	write := newTopologyWrite(nil, depot)
 	write.GetTopology().AllowLoosening = true
 	h.requireSaved(write)
@@ -23,7 +23,7 @@ func (h *harness) putSiteDepot(chargerIDs ...string) {
 // newSiteHarness has delegated north and its charger n1 to a site with the lock "first". It returns that delegation's epoch.
 func newSiteHarness(t *testing.T) (h *harness, epoch uint64) {
 	h = newFleetHarness(t)
-	h.putSiteDepot("n1", "n2")
+	h.putSiteDepot("", "n1", "n2")
 	require.Equal(t, "a", h.getDirectoryEntry().Owner, "a site that is not registered")
 	h.registerSite(1, "first")
 	require.Equal(t, siteName, h.getDirectoryEntry().Owner)
@@ -111,7 +111,7 @@ func TestAttestationClosesADelegation(t *testing.T) {
 
 func TestDelegatedChargerCannotBeIsolated(t *testing.T) {
 	h, _ := newSiteHarness(t)
-	h.putSiteDepot("n2")
+	h.putSiteDepot("", "n2")
 	assert.Contains(t, h.requireRefused(newIsolateWrite("n1"), wire.Refusal_CODE_CONFLICT, "charger_id").Message, "site node")
 
 	h.requireSaved(newCloseSiteWrite("north"))
@@ -120,7 +120,7 @@ func TestDelegatedChargerCannotBeIsolated(t *testing.T) {
 
 func TestRestoreAssumesALostDelegation(t *testing.T) {
 	h := newFleetHarness(t)
-	h.putSiteDepot("n1", "n2")
+	h.putSiteDepot("", "n1", "n2")
 	h.restoreAfter(func() { h.registerSite(1, "first") })
 	assert.Nil(t, h.getDepot("north"))
 	assert.NotNil(t, h.getDepot("south"))
@@ -140,4 +140,19 @@ func TestInvalidWriteOfASiteChangesNothing(t *testing.T) {
 	}
 	h.writeSiteRecord(epoch, 2, &wire.ChargerRecord{LimitCeilingAmps: 16})
 	assert.False(t, expected.EqualVT(h.getStoredNorth()))
+}
+
+// The site may not have heard of the edit, and would then end its budget at another time.
+func TestNewTimeZoneVoidsTheReportOfASiteOnADailyTotal(t *testing.T) {
+	h, epoch := newSiteHarness(t)
+	total := newTotal(100)
+	total.Daily = &wire.DailyWindow{Start: "00:00", End: "23:00"}
+	h.requireSaved(newRuleWrite("admin", "feeder", total))
+	h.applyEntry(&wire.Entry{DepotWrites: []*wire.DepotWrite{{DepotId: "north", Epoch: epoch, LayoutRevision: epoch, Number: 2, SumCeilings: []int32{32, 32, 0}, BudgetReport: &wire.BudgetReport{
+		Demand: &wire.DepotDemand{}, Usages: []*wire.BudgetUsage{{RuleId: "feeder", Version: h.state.GetRevision()}},
+	}}}})
+	require.True(t, h.readTotal().Budgets[0].IsReported())
+
+	h.putSiteDepot("Europe/Berlin", "n1", "n2")
+	assert.False(t, h.readTotal().Budgets[0].IsReported())
 }
