@@ -68,7 +68,7 @@ func (m DemandModel) ComputeDemand(scratch *allocator.Allocator, budgeted *polic
 	rules := budgeted.Clone()
 	rules.Apply(nil, budgetIDs)
 	undeferred := m.computeDemandUnder(scratch, rules, &rules.Limits)
-	capped := m.Order.capDeferredVehicles(&rules.Limits, m.Demands)
+	capped := m.Order.CapDeferredVehicles(&rules.Limits, m.Demands)
 	if capped == nil {
 		return undeferred
 	}

@@ -45,8 +45,8 @@ func (o *Order) CloneFor(depot *layout.Layout) *Order {
 	return &Order{o.Overlay.CloneFor(depot), o.now, o.planTime}
 }
 
-// capDeferredVehicles returns limits with the ceilings of the plan's objective, or nil if those lower no vehicle's demand.
-func (o *Order) capDeferredVehicles(limits *policy.Limits, demands []allocator.Demand) (capped *policy.Limits) {
+// CapDeferredVehicles returns limits with the ceilings of the plan's objective, or nil if those lower no vehicle's demand.
+func (o *Order) CapDeferredVehicles(limits *policy.Limits, demands []allocator.Demand) (capped *policy.Limits) {
 	if o == nil {
 		return nil
 	}

@@ -10,14 +10,18 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
+// reportsDeferrals reports whether the depot's demand leaves out what its plan defers. An offline site could not get that budget back.
+func (r *Reconciler) reportsDeferrals() bool {
+	return r.charging.items.GetSettings().GetObjective() != "" && !r.layout.HasSite
+}
+
 // newDemandModel returns one that shares only its Order with the reconciler.
 func (r *Reconciler) newDemandModel() allocation.DemandModel {
 	m := allocation.DemandModel{
 		Layout: r.layout, Demands: slices.Clone(r.demands), Fixed: r.listSilentAmps((*ledger.Account).GetSteppedExposure),
 		Loads: r.appendLoads(make([]allocation.Load, 0, len(r.chargers))), IsFast: slices.Clone(r.isFast), Targets: slices.Clone(r.targets), IsFrozen: r.isFrozen,
 	}
-	// An offline site could not get its budget back.
-	if r.charging.items.GetSettings().GetObjective() != "" && !r.layout.HasSite {
+	if r.reportsDeferrals() {
 		m.Order = r.charging.order
 	}
 	if layout.ContainsIndex(len(r.chargers), func(index int) bool { return r.ledger.GetAccount(index).IsEstimate() }) && r.layout.Root != layout.NoCircuit {

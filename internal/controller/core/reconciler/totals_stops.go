@@ -22,6 +22,16 @@ func (r *Reconciler) keepVehiclesUntilDivision(p *allocation.Planner, budgeted *
 	if len(r.totals.budgetIDs) == 0 || r.site.isStoreLost {
 		return
 	}
+	// The division has left out the deferred vehicles, so none of them is kept, or displaces one that is.
+	if allocateUndeferred := allocate; p.Order != nil && r.reportsDeferrals() {
+		allocate = func(other *allocation.Planner, rules *policy.Policy) {
+			if capped := p.Order.CapDeferredVehicles(&rules.Limits, r.demands); capped != nil {
+				rules = rules.Clone()
+				rules.Limits = *capped
+			}
+			allocateUndeferred(other, rules)
+		}
+	}
 	// A stop that equal sharing would avoid is the charging plan's, and no division would undo it.
 	getEqualShares := sync.OnceValue(func() []unit.Amps {
 		equal := allocation.NewPlanner(r.layout, r.demands, r.isFast)
