@@ -68,6 +68,8 @@ var competingPools = map[string][]string{
 type memoryBudget struct {
 	// safetyTurns and routineTurns each admit one body above maxConcurrentDecodingBytes. Pools take turns.
 	safetyTurns, routineTurns *fair.Limiter
+	// announceLargeRequest is called whenever a request above maxSmallRequestBytes grows. It must not block.
+	announceLargeRequest func()
 
 	mutex      sync.Mutex
 	nodeUsage  usage
@@ -82,7 +84,8 @@ type budgetKey struct {
 func newMemoryBudget() *memoryBudget {
 	return &memoryBudget{
 		safetyTurns: fair.NewLimiter(fair.Config{SlotCount: 1}), routineTurns: fair.NewLimiter(fair.Config{SlotCount: 1}),
-		poolUsages: map[string]usage{}, tokenBytes: map[budgetKey]int64{},
+		announceLargeRequest: func() {},
+		poolUsages:           map[string]usage{}, tokenBytes: map[budgetKey]int64{},
 	}
 }
 
@@ -194,6 +197,9 @@ func (r *reservation) sumCompetingUsageLocked(kind resource) (amount int64) {
 
 func (r *reservation) setUsageLocked(next usage) {
 	b := r.budget
+	if next[resourceLargeBytes] > r.usage[resourceLargeBytes] {
+		b.announceLargeRequest()
+	}
 	poolUsage := b.poolUsages[r.pool]
 	for index, previous := range r.usage {
 		poolUsage[index] += next[index] - previous

@@ -77,6 +77,7 @@ type server struct {
 func newServer(localNode *node.Node, store storeClient, draining <-chan struct{}) *server {
 	directory, isOutageShared := newDirectoryCache(localNode, store), new(atomic.Bool)
 	admission, memory := newAdmission(), newMemoryBudget()
+	memory.announceLargeRequest = localNode.RequestSpareProcessors
 	return &server{
 		node:          localNode,
 		store:         store,

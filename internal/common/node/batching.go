@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"runtime"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -23,6 +24,9 @@ func (n *Node) startBatching(isServer bool) (stop func()) {
 	}()
 	if isServer {
 		go adjustHeapHeadroom(ctx, n.Batching)
+	}
+	if n.processorRequests = make(chan struct{}, 1); !hasCPUQuota() {
+		go serveProcessorRequests(ctx, n.processorRequests, runtime.GOMAXPROCS)
 	}
 	return cancel
 }

@@ -59,6 +59,7 @@ type Node struct {
 	// Batching follows the utilization of the CPU.
 	Batching *batching.Policy
 
+	processorRequests           chan struct{}
 	stopBatching                func()
 	dialer                      net.Dialer
 	monitor                     *monitor
