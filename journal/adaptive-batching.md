@@ -23,6 +23,16 @@ then miss each next stage's tick and wait for a whole interval, instead of half 
 
 The first sampler parsed `/proc/stat` with package procfs, which was 3.8% of a gateway's CPU. Reading only the idle times takes 51 µs, or 0.45% of all servers' CPU.
 
+Longer intervals gain little, and only on a busy host. These are `peak --server-cpus 4` for 20 s, in the setup [below](#the-runtimes-settings). The host delayed the machine's CPUs by 75, 49 and 1 s in the three runs.
+
+| Safety; routine; commit, ms | Server cores | Convergence p99, ms | Safety cut p99, ms |
+|---|---|---|---|
+| **2; 4; 8** | 3.42, 3.49, 3.50 | 410, 193, 78 | 148, 103, 39 |
+| 4; 4; 8 | 3.44, 3.39, 3.44 | 318, 148, 89 | 153, 71, 46 |
+| 4; 8; 8 | 3.40, 3.38, 3.26 | 246, 154, 80 | 108, 70, 43 |
+
+**The target of 50 and 25 ms on 4 cores is missed.** The servers need 85% of those cores even so, and most of that is each role's own work. Every hop then waits for a CPU, above all during a collection.
+
 ## What is left of the wake-ups
 
 `perf` over all servers at scarcity 1, with 30,000 chargers and 5,000 changes/s on a busy 32-core Xeon, after all roles had adopted the intervals:
@@ -67,3 +77,12 @@ verified. Each cell has one figure for each run. The host delayed the machine's 
 
 With spare cores the opposite trade is the better one. A gateway allocates 3 MB/s on a live heap of 55 to 70 MB, so the default keeps half of its heap for garbage. A server now aims at one collection in 4 s, with
 35 to 100% of headroom, or up to 24 MiB for a small heap. A burst of allocation restores 100% within 0.2 s, and so does a scarce CPU.
+
+`peak` alone on the EPYC machine, in alternating runs of 15 s:
+
+| | RSS, MiB | Server cores | Convergence p99, ms | Safety cut p99, ms |
+|---|---|---|---|---|
+| `GOGC=100` | 2,501, 2,490, 2,557 | 6.04, 5.73, 5.80 | 12.2, 10.9, 11.2 | 7.2, 8.7, 6.7 |
+| **Adjusted** | 2,339, 2,322, 2,316 | 6.10, 5.69, 5.83 | 11.6, 11.1, 10.9 | 7.2, 7.7, 7.8 |
+
+That is 8% for nothing. RSS is the highest sample, and these runs start seconds after all chargers have connected. The stores allocate enough to stay at 100%.

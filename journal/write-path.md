@@ -29,6 +29,7 @@ The goroutine that receives the store's replies writes the responses. A write th
 | Also [batched](adaptive-batching.md), because the servers have 3 cores | 0.34 | 68 µs | 8.8; 37 ms |
 | 20,000/s, before, on one node | 2.10 | 105 µs | 53; 149 ms |
 | With the loops, on two nodes | 0.99 | 50 µs | 10.6; 27 ms |
+| 19,000/s on one node, batched on a busy machine, for 8 s | 0.75 | 40 µs | |
 
 The rows at 20,000/s also differ in other roles' changes.
 
