@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strconv"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -42,9 +43,7 @@ type Request struct {
 	Body           []byte
 	Token          string
 	IdempotencyKey string
-	// CallTime is the Ampgrant-Call-Time of a request with a key.
-	CallTime  string
-	Scheduled time.Time
+	Scheduled      time.Time
 	// Deadline is the time after which no attempt starts, but see resolveTimeout.
 	Deadline time.Time
 	// sendDeadline, unless it is zero, replaces Deadline for the first attempt's start.
@@ -55,6 +54,9 @@ type Request struct {
 	changeCount int
 	// event is set for the bulk pool.
 	event *workload.Event
+	// callTime is the Ampgrant-Call-Time of a request with a key. It is that of the first attempt, because the store refuses
+	// a call that is older than its token's evicted keys, however long that call has waited here.
+	callTime string
 	// firstAttemptTimeout, if not 0, doubles with each attempt up to attemptTimeout.
 	firstAttemptTimeout time.Duration
 }
@@ -169,6 +171,9 @@ func (c *connection) close() {
 // reply's body is valid until the next call.
 func (c *connection) send(ctx context.Context, request *Request) Reply {
 	reply := Reply{Sent: time.Now()}
+	if request.IdempotencyKey != "" && request.callTime == "" {
+		request.callTime = strconv.FormatInt(reply.Sent.UnixMicro(), 10)
+	}
 	mayHaveApplied := false
 	timeout := cmp.Or(request.firstAttemptTimeout, attemptTimeout)
 	for delay := time.Duration(0); ; delay = min(max(2*delay, minRetryDelay), maxRetryDelay) {
@@ -209,9 +214,7 @@ func (c *connection) exchange(request *Request, deadline time.Time) (statusCode 
 	header.Set("Authorization", "Bearer "+request.Token)
 	if request.IdempotencyKey != "" {
 		header.Set("Idempotency-Key", request.IdempotencyKey)
-	}
-	if request.CallTime != "" {
-		header.Set("Ampgrant-Call-Time", request.CallTime)
+		header.Set("Ampgrant-Call-Time", request.callTime)
 	}
 	if request.Body != nil {
 		header.SetContentType("application/json")

@@ -184,7 +184,6 @@ func (g *Generator) newRuleRequest(event *workload.Event, scheduled time.Time) *
 
 func (g *Generator) addIdempotencyKey(request *Request) {
 	request.IdempotencyKey = g.keyPrefix + strconv.FormatUint(g.keyCount.Add(1), 36)
-	request.CallTime = strconv.FormatInt(time.Now().UnixMicro(), 10)
 }
 
 func (g *Generator) recordWriteStart(request *Request) {

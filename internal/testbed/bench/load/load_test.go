@@ -9,6 +9,7 @@ import (
 	"log"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -252,4 +253,18 @@ func TestApplyDelaysArePartOfTheSetup(t *testing.T) {
 	require.NoError(t, generator.Prepare(t.Context()))
 	assert.EqualValues(t, 5000, delayMs.Load())
 	assert.Equal(t, 7*time.Second, generator.getSettleTime())
+}
+
+func TestCallTimeIsThatOfTheFirstAttempt(t *testing.T) {
+	callTimes := make(chan string, 2)
+	generator := newTestGenerator(t, Config{Target: Target{APIURLs: []string{startServer(t, func(w http.ResponseWriter, r *http.Request) {
+		if callTimes <- r.Header.Get("Ampgrant-Call-Time"); len(callTimes) == 1 {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+	})}}})
+	request := generator.newRuleRequest(&workload.Event{Put: &workload.RulePut{ID: "a"}}, time.Now())
+	time.Sleep(time.Millisecond)
+	reply := sendOnce(t.Context(), generator.apiEndpoints, request)
+	expected := strconv.FormatInt(reply.Sent.UnixMicro(), 10)
+	assert.Equal(t, []string{expected, expected}, []string{<-callTimes, <-callTimes})
 }
