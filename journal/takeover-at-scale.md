@@ -30,6 +30,10 @@ A small takeover thus ends sooner than before, and a large one later.
 
 **Depots with the latest safety rules go first.** The store had sorted by size, to keep a depot with a million rules from holding up the others. That put the busiest depots last, since they have the most rules.
 
+**The heap is not collected meanwhile.** A takeover allocates 7 KB for each charger, and a collection marks the old depots too. A large one therefore raises the collector's headroom for a second.
+
+**Claims have their own lock.** Each new depot had blocked the lookup of every attachment. An execution trace showed 1.4 s of waits for a processor after that lock, summed over the goroutines. The gain was not measured.
+
 **A balancing always goes in steps.** The entry that measures the depots' work every 10 s moved all of an overloaded controller's excess at once. After a controller's return that ended the steps with a second takeover.
 The burst of silent gateways in that run came 0.4 s after such an entry was due. Each step had also sent the whole directory to every node, and the leader's traffic doubled meanwhile.
 
@@ -53,6 +57,11 @@ A temporary build switched changes off. Each figure is the p99 of the worst seco
 | None | 947, 661, 786 | 573, 397, 201 |
 
 The order halves the cuts. For convergence, the differences are within the noise: this controller is saturated, and 12 gateways make the digests worth little.
+
+With `--scale 1.5`, so for 45,000 chargers, the worst second took 523, 541 and 588 ms without the postponed collection, and 396, 426 and 484 ms with it (`vcpu_wait_s` 2 to 12). The next second's p99 rose from about 20 to 65 ms.
+On 16 Xeon cores that workload had a p99 of 1,064 ms over the two seconds after each fault before all changes, and 291 ms with the other roles' too. The first run also had a controller's return.
+
+On 16 machines with 600,000 chargers, the worst second of the safety cuts through a frozen controller was 812 ms, and its return did not show. That run's applier was saturated, so its convergence says nothing of the takeover.
 
 With 60,000 chargers, one run each: `outage` took 409 ms and its cuts 374, both for the frozen controller. `storm` recovered in 573 ms, and in 694 without held renewals.
 

@@ -4,7 +4,7 @@
 // The goroutine that receives a batch applies it to the depots concerned, and the scheduler
 // then has each of them stepped once, so a busy depot acts on its latest state. Only the store's
 // events are queued, for a depot that would delay the others. Lock order: depot.mutex, then
-// Controller.mutex, then the mutex of a relay, of the session or of the scheduler.
+// Controller.claimMutex, then Controller.mutex, then the mutex of a relay, of the session or of the scheduler.
 package controller
 
 import (
@@ -85,6 +85,9 @@ type Controller struct {
 	// unconfirmed has the depots that have asked for a confirmation since the last one.
 	unconfirmed      []*depot
 	unconfirmedMutex sync.Mutex
+
+	// claimMutex orders the claims of each depot on every relay. It is apart from mutex, which each attachment of a takeover needs.
+	claimMutex sync.Mutex
 
 	mutex  sync.RWMutex
 	depots map[string]*depot

@@ -23,7 +23,7 @@ const (
 type depot struct {
 	id    string
 	epoch uint64
-	// claim is replaced under Controller.mutex when an edit changes the chargers.
+	// claim is replaced under Controller.claimMutex when an edit changes the chargers.
 	claim *wire.Claim
 	// deadline is the reconciler's, as a time.Duration.
 	deadline atomic.Int64

@@ -56,7 +56,7 @@ func newOutbox(metrics *metrics, transport downlinkStream) *outbox {
 	return o
 }
 
-// putClaim sends nothing, since its caller holds Controller.mutex.
+// putClaim sends nothing, since its caller holds Controller.claimMutex.
 func (o *outbox) putClaim(claim *wire.Claim) {
 	o.mutex.Lock()
 	o.claims[claim.DepotId] = claim

@@ -163,9 +163,9 @@ func (c *Controller) startEpoch(change *wire.DepotUpdate, wide *policy.WideRules
 	d.deadline.Store(math.MaxInt64)
 	d.unfencedPercent.Store(100)
 	if previous := c.getDepot(d.id); previous != nil {
-		c.mutex.RLock()
+		c.claimMutex.Lock()
 		d.claim.Epoch = previous.claim.Epoch
-		c.mutex.RUnlock()
+		c.claimMutex.Unlock()
 	}
 	start := func(change *wire.DepotUpdate) {
 		r := reconciler.New(c.config.Reconciler, c.readInstant(), change, wide)
@@ -212,8 +212,8 @@ func (c *Controller) reportSolePaths(d *depot) {
 
 // replaceClaim tells the gateways of a new epoch, or of an edit that has changed the depot's chargers.
 func (c *Controller) replaceClaim(d *depot, claim *wire.Claim) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.claimMutex.Lock()
+	defer c.claimMutex.Unlock()
 	if claim == d.claim {
 		return
 	}
@@ -247,6 +247,8 @@ func (c *Controller) replaceDepot(id string, next *depot) {
 		previous.mutex.Unlock()
 		claim = &wire.Claim{DepotId: id, Epoch: previous.claim.Epoch, Released: true}
 	}
+	c.claimMutex.Lock()
+	defer c.claimMutex.Unlock()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.endedEpochs = append(c.endedEpochs, ended...)

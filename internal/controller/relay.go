@@ -101,6 +101,8 @@ func resetBatch(batch *wire.RelayUplink) {
 }
 
 func (c *Controller) addRelay(gatewayName string, transport downlinkStream) *relay {
+	c.claimMutex.Lock()
+	defer c.claimMutex.Unlock()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	r := &relay{
@@ -198,10 +200,10 @@ func (r *relay) applyStatusLocked(now unit.Instant, s attachedStatus) {
 
 func (r *relay) repeatClaims(depotIDs []string) {
 	defer r.outbox.flush()
-	r.controller.mutex.RLock()
-	defer r.controller.mutex.RUnlock()
+	r.controller.claimMutex.Lock()
+	defer r.controller.claimMutex.Unlock()
 	for _, id := range depotIDs {
-		if d := r.controller.depots[id]; d != nil {
+		if d := r.controller.getDepot(id); d != nil {
 			r.outbox.putClaim(d.claim)
 		}
 	}

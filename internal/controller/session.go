@@ -62,6 +62,7 @@ type session struct {
 
 	mutex  sync.Mutex
 	writes map[string]*wire.DepotWrite // The latest unsent write of each depot.
+	pacer  writePacer
 	// confirmations lists the requests of the current stream without an answer.
 	// The stream timeout bounds its length.
 	confirmations             []confirmation
@@ -84,13 +85,15 @@ type confirmation struct {
 }
 
 func newSession(controller *Controller, store sessionOpener) *session {
-	return &session{
+	s := &session{
 		controller:  controller,
 		store:       store,
 		incarnation: rand.Uint64(),
 		writes:      map[string]*wire.DepotWrite{},
 		confirmedAt: -readinessTimeout,
 	}
+	s.pacer.flush = s.flush
+	return s
 }
 
 func (s *session) run(ctx context.Context) {
@@ -186,7 +189,7 @@ func (s *session) takeRequestLocked() *wire.SessionRequest {
 	count := len(s.confirmations)
 	isSpaced := count == 0 || s.controller.readClock()-s.confirmations[count-1].startedAt >= minConfirmationSpacing
 	confirms := s.isHeartbeatDue || s.needsConfirmation && isSpaced
-	if !confirms && len(s.writes) == 0 {
+	if !confirms && (len(s.writes) == 0 || !s.pacer.admitWrites(s.controller.readClock())) {
 		return nil
 	}
 	request := &wire.SessionRequest{Drain: s.isDraining || s.isIsolated, HandOver: s.isHandingOver, Writes: make([]*wire.DepotWrite, 0, len(s.writes))}
@@ -290,6 +293,7 @@ func (s *session) resolveConfirmation(number uint64) (startedAt time.Duration, i
 	if s.confirmedAt = s.confirmations[position].startedAt; !s.largeUpdates.isOverdue(s.controller.readClock()) && !s.controller.health.areStepsLate.Load() {
 		s.appliedConfirmationNumber = number
 	}
+	s.pacer.recordRoundTrip(s.controller.readClock() - s.confirmedAt)
 	s.streamNumber = cmp.Or(s.streamNumber, number)
 	s.confirmations = slices.Delete(s.confirmations, 0, position+1)
 	return s.confirmedAt, true

@@ -3,6 +3,7 @@ package controller
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -57,4 +58,32 @@ func TestHeartbeatNamesTheLatestAppliedConfirmation(t *testing.T) {
 	require.Zero(t, takeHeartbeat().AppliedConfirmationNumber)
 	s.resolveConfirmation(first.ConfirmationNumber)
 	require.Equal(t, first.ConfirmationNumber, takeHeartbeat().AppliedConfirmationNumber)
+}
+
+func TestWritesShareARequestOnlyWhileTheStoreIsSlow(t *testing.T) {
+	for roundTrip, expectedCounts := range map[time.Duration][]int{time.Millisecond: {1, 1, 1}, time.Second: {1, 2}} {
+		localNode := nodetest.New(t, pkitest.New(t), pki.RoleController, "controller-1")
+		synctest.Test(t, func(t *testing.T) {
+			s := newController(Config{Node: localNode}, nil).session
+			var transport recordingSessionStream
+			s.replaceSender(&transport, &wire.SessionOpen{})
+			for range 2 * roundTripSmoothing {
+				number := takeHeartbeat(s).ConfirmationNumber
+				time.Sleep(roundTrip)
+				s.resolveConfirmation(number)
+			}
+			for _, depotID := range []string{"north", "south", "west"} {
+				s.queueWrite(&wire.DepotWrite{DepotId: depotID})
+				s.flush()
+				synctest.Wait()
+			}
+			time.Sleep(maxWriteSpacing)
+			synctest.Wait()
+			var counts []int
+			for _, request := range transport.requests {
+				counts = append(counts, len(request.Writes))
+			}
+			require.Equal(t, expectedCounts, counts)
+		})
+	}
 }

@@ -1,0 +1,44 @@
+package controller
+
+import (
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/batching"
+)
+
+const (
+	// A shorter wait than minWriteSpacing is not worth a timer.
+	minWriteSpacing = time.Millisecond
+	maxWriteSpacing = time.Duration(batching.Commit)
+	// roundTripSmoothing is the number of confirmations that the spacing follows.
+	roundTripSmoothing = 4
+)
+
+// writePacer spaces a session's writes by half of a confirmation's round trip, which includes the wait for the store's applier.
+// Each request becomes a log entry, so a busy store gets fewer and larger ones, and an idle one gets each write at once. No cut waits for a write.
+type writePacer struct {
+	// flush must lead to another call of admitWrites.
+	flush func()
+
+	spacing, admittedAt time.Duration
+	// timerAt is when the latest timer fires.
+	timerAt time.Duration
+}
+
+func (p *writePacer) recordRoundTrip(roundTrip time.Duration) {
+	p.spacing += (min(roundTrip/2, maxWriteSpacing) - p.spacing) / roundTripSmoothing
+}
+
+// admitWrites has flush called later if it reports false.
+func (p *writePacer) admitWrites(now time.Duration) (isAdmitted bool) {
+	dueAt := p.admittedAt + p.spacing
+	if p.spacing < minWriteSpacing || now >= dueAt {
+		p.admittedAt = now
+		return true
+	}
+	if now >= p.timerAt {
+		p.timerAt = dueAt
+		time.AfterFunc(dueAt-now, p.flush)
+	}
+	return false
+}
