@@ -48,6 +48,9 @@ The shares had also bounded the fallbacks. Fixed fallbacks fit the rating by val
 a fallback below an offline limit follows its share. So a grant now also checks what outlasts the leases. Beside an observed maximum the fallbacks may not all fit, and
 then went to whoever asked first (10 of 5,000 schedules missed the reference). The option is suspended then instead.
 
+My first version of that check let a charger keep its fallback exposure without headroom. After a takeover that is its stored ceiling, which may never have been
+granted, so three fallbacks of 9 A stood where 21 A fit (1 of 3,000 schedules with offline limits). Only a reported fallback is kept now.
+
 These schedules also found an older needless stop. Cuts to a lowered overload bound leave no cap pending, so the sum ceiling stayed at its value from before them.
 A successor beside a silent charger took the bound for exceeded, and paused two vehicles. The next write now lowers that ceiling.
 

@@ -55,7 +55,7 @@ var leaseOverloadMutations = []directedMutation{
 		{"internal/controller/core/policy/policy.go", "min(p.layout.Circuits[circuit].WorstCaseRatingAmps, combined[sumCap])", "p.layout.Circuits[circuit].WorstCaseRatingAmps"},
 	}}},
 	{selectLeaseOverloadOffline, mutation{"S17 lease overload outlasts the leases", []edit{
-		{"internal/controller/core/authority/lease_overload.go", "if amps <= ownAmps || !a.layout.HasLeaseOverload {", "if true {"},
+		{"internal/controller/core/authority/lease_overload.go", "if amps <= keptAmps {", "if true {"},
 	}}},
 }
 

@@ -29,14 +29,22 @@ func (a *Authority) ListUnleasedCaps() layout.Counters {
 
 // clampUnleased returns the part of amps that a grant may leave after its lease.
 func (c *Charger) clampUnleased(amps unit.Amps) unit.Amps {
-	a, ownAmps := c.authority, c.account.GetFallbackExposure()
-	if amps <= ownAmps || !a.layout.HasLeaseOverload {
+	a := c.authority
+	if !a.layout.HasLeaseOverload {
+		return amps
+	}
+	// An inherited ceiling may never have been granted, so only a fallback that the charger has reported needs no headroom.
+	_, keptAmps := c.account.GetStanding(unit.DistantPast)
+	if c.config.OCPP != nil && c.account.IsEstimate() {
+		keptAmps = 0
+	}
+	if amps <= keptAmps {
 		return amps
 	}
 	for _, counter := range c.config.Counters {
 		if capAmps := a.getUnleasedCap(counter); capAmps != policy.NoCap {
-			amps = min(amps, capAmps-(a.ledger.SumFallbackExposures(counter)-ownAmps))
+			amps = min(amps, capAmps-(a.ledger.SumFallbackExposures(counter)-c.account.GetFallbackExposure()))
 		}
 	}
-	return max(amps, ownAmps)
+	return max(amps, keptAmps)
 }
