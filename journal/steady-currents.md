@@ -83,7 +83,8 @@ The urgency and the taper's limit first used the high need. On a tight night, ve
 | 100% | 0.32% | 9.7%; 1.31 | 13 |
 | **35%** | 0.29% | 8.6%; 1.31 | 10 |
 
-Nothing is short up to 82% load with either. With `cost`, 4 of 5,528 are short with both, and 2 instead of 1 on the reference nights at 70%. The outage figures of the reference nights at 70% are unchanged.
+Nothing is short up to 82% load with either. With `cost`, 4 of 5,528 are short with both, and 2 instead of 1 on the reference nights at 70%. With an offline limit, the reference nights at 70% have the same outage figures, and the tight ones 294 short from 01:00 instead of 352.
+Without one, an outage from 01:00 leaves 606 of 844 short instead of 562.
 The other tables on this page are from before this change.
 Other weights of the charging time (55, 85 and 100%) gained nothing, and neither did a bonus for tapering or single-phase vehicles.
 
