@@ -38,6 +38,11 @@ const (
 	// admits 50,000 writes/s while a commit takes 70 ms. See journal/scale-out.md.
 	smallEntryWindowBytes = 512 << 10
 	maxSmallEntryBytes    = 16 << 10
+	// That window shrinks while the entries of one commit take over maxApplyDuration to apply, since a
+	// safety write waits for them. Two group commits' worth keeps the state machine busy.
+	maxApplyDuration         = 16 * time.Millisecond
+	minSmallEntryWindowBytes = 64 << 10
+	windowStepBytes          = 16 << 10
 	// maxQueuedEntryBytes is the memory that a lane's queue of large batches may reach.
 	// They count toward its backlog with windowBytes each, so that one large batch
 	// does not get all others refused.
@@ -130,8 +135,10 @@ type laneSet struct {
 	// pauseCount is the number of pauses after exclusive entries that have not ended.
 	pauseCount     int
 	latestBulkLane lane
-	throttle       throttle
-	gate           linkGate
+	// withheldBytes is what the window of small entries lacks of smallEntryWindowBytes.
+	withheldBytes int
+	throttle      throttle
+	gate          linkGate
 }
 
 func (s *laneSet) isFull(l lane) bool {
@@ -153,7 +160,7 @@ func (s *laneSet) isWindowOpen(next *proposal, now time.Time) bool {
 	case next.lane == laneControl || next.lane == laneSafety:
 		return true
 	case !next.lane.isBulk() && next.lane != laneOperatorBatch && next.sizeBytes <= maxSmallEntryBytes:
-		return s.inLogBytes[next.lane] < smallEntryWindowBytes
+		return s.inLogBytes[next.lane] < smallEntryWindowBytes-s.withheldBytes
 	case !next.lane.isBulk():
 		return s.inLogBytes[next.lane] < windowBytes
 	case s.hasExclusiveEntry:
@@ -162,6 +169,15 @@ func (s *laneSet) isWindowOpen(next *proposal, now time.Time) bool {
 		return false
 	}
 	return s.inLogBytes[laneBulkSafety]+s.inLogBytes[laneBulkUtility]+s.inLogBytes[laneBulkOperator] < windowBytes
+}
+
+// adjustWindow takes the time for which the state machine has applied the entries that were waiting for it.
+func (s *laneSet) adjustWindow(applyDuration time.Duration) {
+	if applyDuration <= maxApplyDuration {
+		s.withheldBytes = max(s.withheldBytes-windowStepBytes, 0)
+		return
+	}
+	s.withheldBytes = smallEntryWindowBytes - max((smallEntryWindowBytes-s.withheldBytes)*3/4, minSmallEntryWindowBytes)
 }
 
 func (s *laneSet) enqueueProposal(submitted *proposal) {

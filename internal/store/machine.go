@@ -59,13 +59,14 @@ func notifyChange(changed *chan struct{}) {
 }
 
 func (m *machine) Apply(entries [][]byte) error {
-	defer func(start time.Time) { m.applyNanos.Add(int64(time.Since(start))) }(time.Now())
-	ids := make([]uint64, len(entries))
+	start := time.Now()
+	defer func() { m.applyNanos.Add(int64(time.Since(start))) }()
+	ids, totalBytes := make([]uint64, len(entries)), 0
 	for index, data := range entries {
 		if len(data) < proposalIDBytes {
 			return fmt.Errorf("its %d bytes hold no proposal id", len(data))
 		}
-		ids[index] = binary.BigEndian.Uint64(data)
+		ids[index], totalBytes = binary.BigEndian.Uint64(data), totalBytes+len(data)
 	}
 	term, _ := m.getTerm()
 	var proposals []*proposal
@@ -98,13 +99,16 @@ func (m *machine) Apply(entries [][]byte) error {
 		}
 		if term != nil {
 			term.proposer.recordApplied(ids[groupStart : index+1])
-			term.sendEffects(groupBytes)
+			term.sendEffects(totalBytes)
 		}
 		m.compareAfter(ids[index], entry)
 		clear(proposals[groupStart : index+1])
 		groupStart, groupBytes = index+1, 0
 	}
 	m.comparison.recordEffects()
+	if term != nil {
+		term.proposer.recordBacklog(time.Since(start))
+	}
 	return nil
 }
 
@@ -116,20 +120,18 @@ func endsGroup(entry *wire.Entry) bool {
 
 // applyGroup publishes the effects only after the last entry, so that each stream
 // gets one message. term is nil on a follower.
-func (m *machine) applyGroup(term *leaderTerm, group []*proposal) (err error) {
+func (m *machine) applyGroup(term *leaderTerm, group []*proposal) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	effects := make([]*state.Effects, len(group))
-	m.state.Prefetch(func(yield func(*wire.Entry) bool) {
-		for index := 0; index < len(group) && yield(group[index].entry); {
-			index++
-		}
-	})
+	entries, effects := make([]*wire.Entry, len(group)), make([]*state.Effects, 0, len(group))
 	for index, applied := range group {
-		if effects[index], err = m.state.Apply(applied.entry); err != nil {
-			return err
-		}
-		m.comparison.addEffects(m.state.GetRevision(), effects[index])
+		entries[index] = applied.entry
+	}
+	if err := m.state.ApplyGroup(entries, func(next *state.Effects) {
+		effects = append(effects, next)
+		m.comparison.addEffects(m.state.GetRevision(), next)
+	}); err != nil {
+		return err
 	}
 	for index, applied := range group {
 		if term != nil {

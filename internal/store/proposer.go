@@ -187,6 +187,11 @@ func (p *proposer) finishProposal(applied *proposal) {
 	time.AfterFunc(time.Since(applied.committedAt), func() { p.changeLanes(func() { p.lanes.pauseCount-- }) })
 }
 
+// recordBacklog follows the application of all entries that were committed at its start.
+func (p *proposer) recordBacklog(applyDuration time.Duration) {
+	p.changeLanes(func() { p.lanes.adjustWindow(applyDuration) })
+}
+
 func (p *proposer) changeLanes(change func()) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

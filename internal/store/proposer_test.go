@@ -115,6 +115,21 @@ func TestSmallEntriesHaveALargerWindowAndKeepTheirOrder(t *testing.T) {
 	}
 }
 
+func TestWindowOfSmallEntriesShrinksWhileTheStateMachineLags(t *testing.T) {
+	proposer, log := newTestProposer()
+	for range 20 {
+		proposer.recordBacklog(2 * maxApplyDuration)
+	}
+	for range smallEntryWindowBytes / 1000 {
+		require.NoError(t, proposer.submitProposal(newSizedProposal(1000), laneOperator))
+	}
+	require.InDelta(t, minSmallEntryWindowBytes/1000, len(log.entries), 5)
+	for range smallEntryWindowBytes / windowStepBytes {
+		proposer.recordBacklog(maxApplyDuration)
+	}
+	require.InDelta(t, smallEntryWindowBytes/1000, len(log.entries), 30)
+}
+
 func TestAFullLaneLeavesTheOthersOpen(t *testing.T) {
 	proposer, log := newTestProposer()
 	for proposer.submitProposal(newSizedProposal(1000), laneOperator) == nil {

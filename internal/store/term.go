@@ -21,10 +21,10 @@ import (
 const timerInterval = 10 * time.Millisecond
 
 // The applier limits the store's throughput, so it wakes another thread to send more than maxInlineFlushCount
-// messages, which take about 0.2 ms, or the effects of over maxInlineGroupBytes, which take as long to apply.
+// messages, which take about 0.2 ms, or the effects of over maxInlineCommitBytes, which take as long to apply.
 const (
-	maxInlineFlushCount = 8
-	maxInlineGroupBytes = 16 << 10
+	maxInlineFlushCount  = 8
+	maxInlineCommitBytes = 16 << 10
 )
 
 var errNotLeader = status.Error(codes.Unavailable, "this store member is not the leader")
@@ -157,7 +157,7 @@ func (t *leaderTerm) publishEffectsLocked(applied *proposal, effects *state.Effe
 }
 
 // sendEffects sends what publishEffectsLocked has queued, first the updates, for which cuts wait.
-func (t *leaderTerm) sendEffects(groupBytes int) {
+func (t *leaderTerm) sendEffects(commitBytes int) {
 	t.mutex.Lock()
 	sessions := slices.Collect(maps.Values(t.sessions))
 	t.mutex.Unlock()
@@ -171,7 +171,7 @@ func (t *leaderTerm) sendEffects(groupBytes int) {
 			sender.Flush()
 		}
 	}
-	if len(sessions)+len(replySenders) > maxInlineFlushCount || groupBytes > maxInlineGroupBytes {
+	if len(sessions)+len(replySenders) > maxInlineFlushCount || commitBytes > maxInlineCommitBytes {
 		go send()
 	} else {
 		send()

@@ -23,6 +23,7 @@ const depotCount = 400
 type savedRules map[string]*wire.Rule
 
 func (savedRules) FindDepot(string) (ownerEpoch uint64, exists bool) { return 1, true }
+func (savedRules) HasDepot(string) bool                              { return true }
 func (s savedRules) FindRule(id string) caplog.Rule                  { return caplog.Rule{Rule: s[id]} }
 
 // BenchmarkRetention changes a utility cap in each of 400 depots at a fixed interval. Every second change

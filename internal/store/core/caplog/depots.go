@@ -11,6 +11,7 @@ import (
 )
 
 // RecordReport follows the acceptance of a depot's write. It returns the report's rise if that is new, and otherwise nil.
+// Of r.Fleet, it uses only HasDepot.
 func (r Recorder) RecordReport(depotID string, epoch uint64, report *wire.CapReport, isHeld bool) *wire.LoadRise {
 	stored := r.depots[depotID]
 	if stored == nil || r.isOfEarlierEra(report) {

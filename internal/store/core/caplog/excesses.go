@@ -104,8 +104,7 @@ func (r Recorder) selectBriefClass(depotID string, excess *wire.CapExcess) wire.
 	previous := r.riseBuckets[depotID]
 	if previous == nil {
 		maps.DeleteFunc(r.riseBuckets, func(id string, bucket *wire.RiseBucket) bool {
-			_, exists := r.Fleet.FindDepot(id)
-			return id != "" && !exists && bucket.FirstOverflowAt == 0
+			return id != "" && !r.Fleet.HasDepot(id) && bucket.FirstOverflowAt == 0
 		})
 	}
 	next := &wire.RiseBucket{DepotId: depotID, DrainedAt: max(previous.GetDrainedAt(), now) + interval, FirstOverflowAt: previous.GetFirstOverflowAt()}

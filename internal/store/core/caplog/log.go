@@ -20,6 +20,7 @@ import (
 type Fleet interface {
 	// FindDepot returns an epoch of 0 for a depot without an owner.
 	FindDepot(id string) (ownerEpoch uint64, exists bool)
+	HasDepot(id string) bool
 	// FindRule returns a nil rule if there is none with id.
 	FindRule(id string) Rule
 }

@@ -71,7 +71,7 @@ type Edit struct {
 	Replaced []byte
 }
 
-// RecordEdit ends the period of the old rule and starts that of the new one. It does not call r.Fleet.FindRule.
+// RecordEdit ends the period of the old rule and starts that of the new one. It does not use r.Fleet.
 func (r Recorder) RecordEdit(edit Edit) {
 	if !r.isStarted {
 		return

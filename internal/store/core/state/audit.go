@@ -44,7 +44,7 @@ func (s *State) recordDepotAudit(tokenID, depotID string, oldConfig, newConfig *
 
 // recordRuleAudit records the new rule and the one that it replaces, or else the
 // deleted one. It changes only trail, and reads no rule but those in edit.
-func (s *State) recordRuleAudit(trail *audit.Trail, tokenID, action string, edit *rulebook.Edit) {
+func (h historyStamp) recordRuleAudit(trail *audit.Trail, tokenID, action string, edit *rulebook.Edit) {
 	oldRule, newRule := edit.OldRule.Rule, edit.NewRule.Rule
 	entry := wire.AuditEntry{TokenId: tokenID, Action: action, SubjectId: newRule.GetId()}
 	rule := edit.Encoded
@@ -53,23 +53,30 @@ func (s *State) recordRuleAudit(trail *audit.Trail, tokenID, action string, edit
 	case newRule == nil:
 		entry.SubjectId = oldRule.Id
 		rule, _ = ruleset.Encode(oldRule)
-	case oldRule != nil && !s.isReplaying(migrate.AuditWithoutPreviousValues):
+	case oldRule != nil && !migrate.AuditWithoutPreviousValues.AppliesTo(h.clusterVersion):
 		previous = edit.Replaced
 	}
-	if !s.isReplaying(migrate.ChargerRulesWithoutDepot) {
+	if !migrate.ChargerRulesWithoutDepot.AppliesTo(h.clusterVersion) {
 		entry.RuleDepotId = edit.OldRule.GetChargerDepotID()
 		if newRule != nil {
 			entry.RuleDepotId, entry.PreviousRuleDepotId = edit.NewRule.GetChargerDepotID(), entry.RuleDepotId
 		}
 	}
-	entry.HasUnknownCharger = !s.isReplaying(migrate.HistoryInState) && (edit.OldRule.HasUnknownCharger() || edit.NewRule.HasUnknownCharger())
-	entry.Version, entry.UnixMicros = s.revision, s.rules.Clock.UnixMicros
-	trail.Append(s.fleet.ClusterVersion, wire.GetAuditTier(oldRule, newRule), &entry, string(rule), previous)
+	entry.HasUnknownCharger = !migrate.HistoryInState.AppliesTo(h.clusterVersion) && (edit.OldRule.HasUnknownCharger() || edit.NewRule.HasUnknownCharger())
+	entry.Version, entry.UnixMicros = h.revision, h.unixMicros
+	trail.Append(h.clusterVersion, wire.GetAuditTier(oldRule, newRule), &entry, string(rule), previous)
+}
+
+func getRuleAction(edit *rulebook.Edit) string {
+	if edit.NewRule.Rule == nil {
+		return actionDeleteRule
+	}
+	return actionPutRule
 }
 
 func (s *State) appendAuditEntry(tier string, entry *wire.AuditEntry) {
 	entry.Version, entry.UnixMicros = s.revision, s.rules.Clock.UnixMicros
-	s.audit.Append(s.fleet.ClusterVersion, tier, entry, "", nil)
+	s.history.getTrail().Append(s.fleet.ClusterVersion, tier, entry, "", nil)
 }
 
 // encodeAuditEntry gives an entry of a snapshot the encoding that it had, and takes ownership of it.

@@ -19,7 +19,9 @@ func (s *State) applyRuleBatch(write *wire.Write, token *wire.Token, operations 
 	}
 	// The edit of a single write stays on the stack.
 	edits := slices.Grow(make([]rulebook.Edit, 0, 1), len(operations))[:len(operations)]
-	s.resolver.Arena.Reset()
+	if !s.history.hasOpenJobs() {
+		s.resolver.Arena.Reset()
+	}
 	edits, refusal := s.rules.CompleteBatch(token, edits, s.rules.ResolveOperations(token, operations, edits, 0, &s.resolver))
 	if refusal != nil {
 		return &wire.WriteResult{Refusal: refusal}
@@ -29,8 +31,13 @@ func (s *State) applyRuleBatch(write *wire.Write, token *wire.Token, operations 
 	}
 	s.revision++
 	s.totals.MoveTotals(edits)
-	s.recordCapEdits(edits)
-	s.recordBatchAudit(&s.audit, token.Id, edits)
+	for index := range edits {
+		job := historyJob{tokenID: token.Id, edit: edits[index]}
+		if job.edit.HasCapHistory {
+			job.capEdit = s.locateCapEdit(&job.edit)
+		}
+		s.queueHistoryJob(&job)
+	}
 	s.applyRuleEdits(edits)
 	return &wire.WriteResult{Version: s.revision}
 }
@@ -47,6 +54,7 @@ func (s *State) applyLargeRuleBatch(token *wire.Token, operations []*wire.RuleOp
 	}
 	s.revision++
 	s.totals.MoveTotals(edits)
+	s.history.finishJobs()
 	var workers sync.WaitGroup
 	workers.Go(func() { s.recordCapEdits(edits) })
 	workers.Go(func() { s.recordLargeBatchAudit(token.Id, edits) })
@@ -72,11 +80,11 @@ func (s *State) recordCapEdits(edits []rulebook.Edit) {
 
 func (s *State) recordLargeBatchAudit(tokenID string, edits []rulebook.Edit) {
 	if s.isReplaying(migrate.HistoryInState) {
-		s.recordBatchAudit(&s.audit, tokenID, edits)
+		s.recordBatchAudit(s.history.getTrail(), tokenID, edits)
 		return
 	}
-	s.audit.AppendSegments(rulebook.MapRanges(len(edits), func(start, end int) *audit.Trail {
-		segment := s.audit.NewSegment(start)
+	s.history.getTrail().AppendSegments(rulebook.MapRanges(len(edits), func(start, end int) *audit.Trail {
+		segment := s.history.getTrail().NewSegment(start)
 		s.recordBatchAudit(segment, tokenID, edits[start:end])
 		return segment
 	}))
@@ -84,11 +92,7 @@ func (s *State) recordLargeBatchAudit(tokenID string, edits []rulebook.Edit) {
 
 func (s *State) recordBatchAudit(trail *audit.Trail, tokenID string, edits []rulebook.Edit) {
 	for index := range edits {
-		action := actionPutRule
-		if edits[index].NewRule.Rule == nil {
-			action = actionDeleteRule
-		}
-		s.recordRuleAudit(trail, tokenID, action, &edits[index])
+		s.getHistoryStamp().recordRuleAudit(trail, tokenID, getRuleAction(&edits[index]), &edits[index])
 	}
 }
 

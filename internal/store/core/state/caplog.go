@@ -35,6 +35,10 @@ func (f *capFleet) FindDepot(id string) (ownerEpoch uint64, exists bool) {
 	return depot.Epoch, true
 }
 
+func (f *capFleet) HasDepot(id string) bool {
+	return f.fleet.Depots[id] != nil
+}
+
 func (f *capFleet) FindRule(id string) caplog.Rule {
 	s := (*State)(f)
 	return s.locateRule(s.rules.ResolveRule(s.rules.Set.GetRule(id)))
@@ -52,12 +56,12 @@ func (s *State) locateRule(resolved rulebook.ResolvedRule) caplog.Rule {
 }
 
 func (s *State) getCapRecorder() caplog.Recorder {
-	return caplog.Recorder{Log: &s.capLog, Fleet: (*capFleet)(s), FormatVersion: s.fleet.ClusterVersion, UnixMicros: s.rules.Clock.UnixMicros, Revision: s.revision}
+	return s.getHistoryStamp().newRecorder(s.history.getCapLog(), (*capFleet)(s))
 }
 
 // startCapHistory opens the periods of the rules that a cluster had before its upgrade.
 func (s *State) startCapHistory() {
-	if s.capLog.IsStarted() || s.isReplaying(migrate.NoCapHistory) {
+	if s.history.isCapLogStarted() || s.isReplaying(migrate.NoCapHistory) {
 		return
 	}
 	recorder := s.getCapRecorder()
@@ -70,14 +74,17 @@ func (s *State) startCapHistory() {
 
 // recordCapEdit changes only the cap log, and reads no rule but those in edit.
 func (s *State) recordCapEdit(edit *rulebook.Edit) {
-	if !edit.HasCapHistory {
-		return
+	if edit.HasCapHistory {
+		s.getCapRecorder().RecordEdit(s.locateCapEdit(edit))
 	}
+}
+
+func (s *State) locateCapEdit(edit *rulebook.Edit) caplog.Edit {
 	recorded := caplog.Edit{Old: s.locateRule(edit.OldRule), New: s.locateRule(edit.NewRule)}
 	if edit.IsUpdate {
 		recorded.Replaced = edit.Replaced
 	}
-	s.getCapRecorder().RecordEdit(recorded)
+	return recorded
 }
 
 // applyCapReport follows the acceptance of the depot's write. report may be nil.
@@ -85,7 +92,10 @@ func (s *State) applyCapReport(depot *fleet.Depot, report *wire.CapReport) {
 	if report == nil {
 		return
 	}
-	if rise := s.getCapRecorder().RecordReport(depot.ID, depot.Epoch, report, s.getHold(depot.ID) != nil); rise != nil {
+	isHeld := s.getHold(depot.ID) != nil
+	if report.LoadRise == nil {
+		s.queueHistoryJob(&historyJob{report: report, depotID: depot.ID, epoch: depot.Epoch, isHeld: isHeld})
+	} else if rise := s.getCapRecorder().RecordReport(depot.ID, depot.Epoch, report, isHeld); rise != nil {
 		s.totals.RecordLoadRise(depot.ID, rise)
 	}
 }
@@ -133,7 +143,7 @@ func (s *State) updateCapScopes() {
 
 // updateDepotSpans follows a change of the topology.
 func (s *State) updateDepotSpans() {
-	if !s.capLog.IsStarted() || s.capChanges.topologyRevision == s.fleet.TopologyRevision {
+	if !s.history.isCapLogStarted() || s.capChanges.topologyRevision == s.fleet.TopologyRevision {
 		return
 	}
 	s.capChanges.topologyRevision = s.fleet.TopologyRevision

@@ -52,7 +52,7 @@ func (s *State) deleteEndedRules() {
 		}
 		edit := s.rules.ResolveOperation(&wire.RuleOperation{Id: id}, &rulebook.Resolver{})
 		s.recordCapEdit(&edit)
-		s.recordRuleAudit(&s.audit, "", actionExpireRule, &edit)
+		s.getHistoryStamp().recordRuleAudit(s.history.getTrail(), "", actionExpireRule, &edit)
 		s.applyRuleEdit(&edit)
 	}
 }

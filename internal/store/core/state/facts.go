@@ -33,7 +33,7 @@ func listFactQueues(trail *audit.Trail, log *caplog.Log) []*facts.Queue {
 }
 
 func (s *State) findFactQueue(streamID uint32) *facts.Queue {
-	for _, queue := range listFactQueues(&s.audit, &s.capLog) {
+	for _, queue := range listFactQueues(s.history.getTrail(), s.history.getCapLog()) {
 		if uint32(queue.GetStream().ID) == streamID {
 			return queue
 		}
@@ -48,7 +48,7 @@ func (s *State) CopyPendingFacts() *facts.Pending {
 	}
 	// A clock that may be ahead must not expire records, since no correction would bring them back.
 	pending := &facts.Pending{Budgets: factBudgets, UnixMicros: s.rules.Clock.UnixMicros - max(s.clockJumps.sumMicros, 0)}
-	for _, queue := range listFactQueues(&s.audit, &s.capLog) {
+	for _, queue := range listFactQueues(s.history.getTrail(), s.history.getCapLog()) {
 		pending.Queues = append(pending.Queues, *queue)
 	}
 	return pending
@@ -65,8 +65,8 @@ func (s *State) ConfirmFacts(positions []*wire.FactPosition) {
 
 // skipLostFactNumbers numbers later facts from above number, since the record store may have those of entries that a restore has lost.
 func (s *State) skipLostFactNumbers(number uint64) {
-	s.audit.LatestNumber = max(s.audit.LatestNumber, number)
-	s.capLog.SkipLostNumbers(number)
+	s.history.getTrail().LatestNumber = max(s.history.getTrail().LatestNumber, number)
+	s.history.getCapLog().SkipLostNumbers(number)
 }
 
 func (e *snapshotEncoder) writeFacts(trail *audit.Trail, log *caplog.Log) {
@@ -101,8 +101,8 @@ func (e *snapshotEncoder) writeFacts(trail *audit.Trail, log *caplog.Log) {
 }
 
 func (s *State) restoreFacts(snapshot *wire.Snapshot) {
-	s.audit.Restore(snapshot, encodeAuditEntry)
-	s.capLog.Restore(snapshot)
+	s.history.getTrail().Restore(snapshot, encodeAuditEntry)
+	s.history.getCapLog().Restore(snapshot)
 	for _, header := range snapshot.FactQueues {
 		if queue := s.findFactQueue(header.Stream); queue != nil {
 			queue.RestoreHeader(header)

@@ -23,7 +23,7 @@ func NeedsRecords(read *wire.Read) bool {
 // view was taken. The error is facts.ErrStale if it is too old, and otherwise one of records.
 func (v *View) ReadWithRecords(records kv.Reader, isCanceled func() bool) (*wire.ReadResult, error) {
 	v.linkDepots()
-	s := &v.state
+	s := v.state
 	s.isCanceled = isCanceled
 	caller, refusal := s.authenticate(v.read)
 	if refusal != nil {
@@ -49,12 +49,12 @@ func (s *State) readQueuedFacts(caller *wire.Token, read *wire.Read) *wire.ReadR
 func (s *State) readFacts(caller *wire.Token, read *wire.Read, records kv.Reader) (*wire.ReadResult, error) {
 	// The cluster version rises only once every node has been upgraded.
 	if s.isReplaying(migrate.HistoryInState) {
-		migrated := *s
-		migrated.capLog = s.capLog.Clone()
+		migrated := s.copyShallow()
+		migrated.history.capLog = s.history.getCapLog().Clone()
 		migrated.migrateFacts()
-		s = &migrated
+		s = migrated
 	}
-	reader := &caplog.Reader{Log: &s.capLog, Fleet: (*capFleet)(s), Records: records, Caller: caller, UnixMicros: s.rules.Clock.UnixMicros, IsCanceled: s.isCanceled}
+	reader := &caplog.Reader{Log: s.history.getCapLog(), Fleet: (*capFleet)(s), Records: records, Caller: caller, UnixMicros: s.rules.Clock.UnixMicros, IsCanceled: s.isCanceled}
 	switch query := read.Query.(type) {
 	case *wire.Read_CapHistory:
 		return s.readCapHistory(reader, query.CapHistory)
@@ -66,9 +66,9 @@ func (s *State) readFacts(caller *wire.Token, read *wire.Read, records kv.Reader
 
 func (s *State) readAudit(reader *caplog.Reader, filter *wire.AuditFilter) (*wire.ReadResult, error) {
 	// An export would otherwise skip every entry up to its old position without a word.
-	if filter.GetAfterNumber() > s.audit.LatestNumber {
+	if filter.GetAfterNumber() > s.history.getTrail().LatestNumber {
 		return &wire.ReadResult{Refusal: refusals.Newf(wire.Refusal_CODE_CONFLICT, "after", filter.GetAfterNumber(),
-			"is above the latest entry, %d; it is from another cluster, or from before a restore", s.audit.LatestNumber)}, nil
+			"is above the latest entry, %d; it is from another cluster, or from before a restore", s.history.getTrail().LatestNumber)}, nil
 	}
 	query := audit.Query{Filter: filter, PageSize: getPageSize(filter.GetLimit()), IsCanceled: s.isQueryCanceled}
 	if permission := reader.NewAccessHistory(); reader.Caller.IsLimited() {
@@ -88,7 +88,7 @@ func (s *State) readAudit(reader *caplog.Reader, filter *wire.AuditFilter) (*wir
 			}
 		}
 	}
-	result, err := s.audit.Read(query, reader.Records)
+	result, err := s.history.getTrail().Read(query, reader.Records)
 	if err == nil {
 		err = reader.GetError()
 	}

@@ -42,6 +42,6 @@ func (s *State) migrateCapScopes(previousVersion uint32) {
 
 // migrateFacts converts the logs of Version4 and earlier into queues.
 func (s *State) migrateFacts() {
-	s.audit.Migrate()
+	s.history.getTrail().Migrate()
 	s.getCapRecorder().Migrate()
 }

@@ -21,12 +21,12 @@ func (s *State) recoverRemovedConfigs() {
 		return
 	}
 	var entries []*wire.AuditEntry
-	for _, fact := range s.audit.GetQueue(wire.AuditTierAdmin).ListFacts() {
+	for _, fact := range s.history.getTrail().GetQueue(wire.AuditTierAdmin).ListFacts() {
 		if entry := facts.MustDecode(fact.Data, &wire.AuditEntry{}); entry.Action == actionDeleteDepot {
 			entries = append(entries, entry)
 		}
 	}
-	configs := migrate.RecoverRemovedConfigs(ids, entries, s.fleet.Removed, s.capLog.ListLegacySpans())
+	configs := migrate.RecoverRemovedConfigs(ids, entries, s.fleet.Removed, s.history.getCapLog().ListLegacySpans())
 	for _, id := range ids {
 		layout := s.fleet.Depots[id].DecodeLayout()
 		layout.RemovedConfig, layout.TakenBaseLoadAmps = fleet.CloneWithoutChargers(configs[id]), math.MaxInt32 // Nothing has recorded what its successors had before.

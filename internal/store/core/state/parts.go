@@ -11,7 +11,16 @@ import (
 // ControllerID identifies a run of a controller or site node.
 type ControllerID = fleet.ControllerID
 
-// linkParts points the parts of s to each other. It must follow each copy of a State.
+// copyShallow returns a copy that shares all but its scratch space with s. It is read-only.
+func (s *State) copyShallow() *State {
+	s.history.finishJobs()
+	copied := *s
+	copied.history, copied.resolver, copied.lookups = history{trail: s.history.trail, capLog: s.history.capLog}, rulebook.Resolver{}, lookupKeys{}
+	copied.linkParts()
+	return &copied
+}
+
+// linkParts points the parts of s to each other.
 func (s *State) linkParts() {
 	s.fleet.Host = partHost{s}
 	s.access.Fleet = &s.fleet

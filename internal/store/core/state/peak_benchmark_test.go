@@ -117,13 +117,11 @@ func (s *peakSource) applyChanges(b *testing.B, changeCount int) (decodeTime, ap
 			}
 		})
 		applyTime += measureDuration(func() {
-			current.Prefetch(slices.Values(entries))
-			for _, entry := range entries {
-				effects, err := current.Apply(entry)
-				if err != nil || slices.ContainsFunc(effects.Results, func(result *wire.WriteResult) bool { return result.Refusal != nil }) {
-					b.Fatal(err, effects.Results)
+			require.NoError(b, current.ApplyGroup(entries, func(effects *state.Effects) {
+				if slices.ContainsFunc(effects.Results, func(result *wire.WriteResult) bool { return result.Refusal != nil }) {
+					b.Fatal(effects.Results)
 				}
-			}
+			}))
 		})
 		if s.writeNumber%50_000 == 0 {
 			confirmAllFacts(current)

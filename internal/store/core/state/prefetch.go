@@ -1,8 +1,6 @@
 package state
 
 import (
-	"iter"
-
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/idempotency"
 )
@@ -10,19 +8,19 @@ import (
 // maxPrefetchedCount lookups fit a processor's own cache.
 const maxPrefetchedCount = 512
 
-// lookupKeys is the scratch space of Prefetch.
+// lookupKeys is the scratch space of prefetchLookups.
 type lookupKeys struct {
-	ruleIDs, capRuleIDs, chargerIDs []string
-	keys                            []idempotency.Key
+	ruleIDs, chargerIDs []string
+	keys                []idempotency.Key
 	// loadedSum keeps the compiler from removing the loads.
 	loadedSum int32
 }
 
-// Prefetch may precede the application of entries, and only makes that faster. In a large fleet, each write otherwise
-// waits for about fifteen cache misses in turn. It is not read-only. See journal/store-density.md.
-func (s *State) Prefetch(entries iter.Seq[*wire.Entry]) {
+// prefetchLookups only makes the application of entries faster. In a large fleet, each write otherwise
+// waits for about fifteen cache misses in turn. See journal/store-density.md.
+func (s *State) prefetchLookups(entries []*wire.Entry) {
 	l := &s.lookups
-	for entry := range entries {
+	for _, entry := range entries {
 		for _, write := range entry.Writes {
 			l.addWrite(write)
 		}
@@ -34,9 +32,8 @@ func (s *State) Prefetch(entries iter.Seq[*wire.Entry]) {
 	}
 	s.keys.Prefetch(l.keys)
 	s.rules.Set.Prefetch(l.ruleIDs)
-	s.capLog.Prefetch(l.capRuleIDs)
 	s.fleet.Chargers.Entries.Prefetch(l.chargerIDs)
-	l.ruleIDs, l.capRuleIDs, l.chargerIDs, l.keys = l.ruleIDs[:0], l.capRuleIDs[:0], l.chargerIDs[:0], l.keys[:0]
+	l.ruleIDs, l.chargerIDs, l.keys = l.ruleIDs[:0], l.chargerIDs[:0], l.keys[:0]
 }
 
 func (l *lookupKeys) addWrite(write *wire.ClientWrite) {
@@ -47,9 +44,6 @@ func (l *lookupKeys) addWrite(write *wire.ClientWrite) {
 	operations := write.Write.GetRules().GetOperations()
 	for _, operation := range operations[:min(len(operations), maxPrefetchedCount-len(l.ruleIDs))] {
 		l.ruleIDs = append(l.ruleIDs, operation.Id)
-		if operation.Rule.HasCapHistory() {
-			l.capRuleIDs = append(l.capRuleIDs, operation.Id)
-		}
 		if chargerID := operation.Rule.GetScope().GetCharger(); chargerID != "" {
 			l.chargerIDs = append(l.chargerIDs, chargerID)
 		}

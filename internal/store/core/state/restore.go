@@ -62,7 +62,7 @@ func Decode(data []byte) (*State, *wire.Snapshot, error) {
 	restored, err := restore(snapshot, func() ([]restoredDepot, error) { depotLoader.Wait(); return depots, depotsErr },
 		func() (ruleset.Set, error) { loader.Wait(); return loaded, loadErr })
 	if err == nil {
-		restored.audit.LoadEncoded(auditEntries)
+		restored.history.getTrail().LoadEncoded(auditEntries)
 	}
 	return restored, snapshot, err
 }

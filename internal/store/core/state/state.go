@@ -45,8 +45,7 @@ type State struct {
 	// keys has the idempotency keys.
 	keys        idempotency.Store
 	absentRules idempotency.AbsentRules
-	audit       audit.Trail
-	capLog      caplog.Log
+	history     history
 	capChanges  capChanges
 	planning    plandata.Table
 	passwords   passwords.Table
@@ -71,8 +70,7 @@ func New(tokens []*wire.Token) *State {
 		access:           access.NewTable(tokens),
 		clients:          clientTable{clients: map[uint64]*client{}},
 		keys:             idempotency.NewTables(),
-		audit:            audit.NewTrail(),
-		capLog:           caplog.New(),
+		history:          history{trail: audit.NewTrail(), capLog: caplog.New()},
 	}
 	state.linkParts()
 	return state
@@ -81,6 +79,26 @@ func New(tokens []*wire.Token) *State {
 // Apply applies one committed entry and takes ownership of it. It fails, without
 // any change, only for an entry that this build does not know.
 func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
+	defer s.history.finishJobs()
+	return s.applyEntry(entry)
+}
+
+// ApplyGroup is Apply for each of entries up to the first error, but faster. It calls handleEffects after
+// each, which may use no method of s but GetRevision.
+func (s *State) ApplyGroup(entries []*wire.Entry, handleEffects func(*Effects)) error {
+	defer s.history.closeBatch(&s.resolver.Arena)
+	s.prefetchLookups(entries)
+	for _, entry := range entries {
+		effects, err := s.applyEntry(entry)
+		if err != nil {
+			return err
+		}
+		handleEffects(effects)
+	}
+	return nil
+}
+
+func (s *State) applyEntry(entry *wire.Entry) (*Effects, error) {
 	if err := checkEntry(entry); err != nil {
 		return nil, err
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/core/fleet"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 	"github.com/veltra-depots/ampgrant/internal/store/core/plandata"
-	"github.com/veltra-depots/ampgrant/internal/store/core/rulebook"
 	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
@@ -18,7 +17,7 @@ import (
 type View struct {
 	read *wire.Read
 	// state still points to the State's depots until linkDepots has run.
-	state  State
+	state  *State
 	depots []fleet.Depot
 }
 
@@ -47,10 +46,8 @@ func (s *State) ReadIfCheap(read *wire.Read) *wire.ReadResult {
 // A field of State that queries or dry runs read, and that Apply changes in place,
 // must be copied here.
 func (s *State) TakeView(read *wire.Read) *View {
-	view := &View{read: read, state: *s, depots: make([]fleet.Depot, len(s.fleet.SortedDepots))}
-	copied := &view.state
-	copied.linkParts()
-	copied.resolver, copied.lookups = rulebook.Resolver{}, lookupKeys{}
+	view := &View{read: read, state: s.copyShallow(), depots: make([]fleet.Depot, len(s.fleet.SortedDepots))}
+	copied := view.state
 	copied.fleet.Chargers.Entries = s.fleet.Chargers.Entries.Clone()
 	copied.fleet.Chargers.Depots = make([]*fleet.Depot, len(s.fleet.Chargers.Depots))
 	copied.access.Tokens, copied.fleet.Controllers = maps.Clone(s.access.Tokens), maps.Clone(s.fleet.Controllers)
@@ -62,8 +59,8 @@ func (s *State) TakeView(read *wire.Read) *View {
 	if copied.rules.Set = (ruleset.Set{}); !isTopologyOrAudit {
 		copied.rules.Set = s.rules.Set.Clone()
 	}
-	if copied.capLog = (caplog.Log{}); NeedsRecords(read) {
-		copied.capLog = s.capLog.Clone()
+	if copied.history.capLog = (caplog.Log{}); NeedsRecords(read) {
+		copied.history.capLog = s.history.getCapLog().Clone()
 	}
 	if copied.fleet.RemovedBindings = nil; !isTopologyOrAudit && !isAboutRules {
 		copied.fleet.RemovedBindings = maps.Clone(s.fleet.RemovedBindings)
@@ -112,7 +109,7 @@ func (v *View) Read(isCanceled func() bool) *wire.ReadResult {
 
 // linkDepots points the view's indexes to its own depots.
 func (v *View) linkDepots() {
-	s := &v.state
+	s := v.state
 	s.fleet.Depots, s.fleet.SortedDepots = make(map[string]*fleet.Depot, len(v.depots)), slices.Grow([]*fleet.Depot(nil), len(v.depots))
 	for index := range v.depots {
 		depot := &v.depots[index]
