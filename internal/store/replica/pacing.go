@@ -10,6 +10,14 @@ import (
 // each costs three fsyncs and four messages whatever its size. See journal/wakeups.md.
 const minBatchInterval = 1600 * time.Microsecond
 
+// One goroutine applies all entries, and larger batches find more in its caches. So its utilization counts as a scarcity
+// of 0 up to spareUtilization, and of 1 from scarceUtilization, however many other processors are idle.
+const (
+	spareUtilization    = 0.3
+	scarceUtilization   = 0.6
+	utilizationInterval = 500 * time.Millisecond
+)
+
 // Urgency selects how long a proposal may wait for others to share its group commit.
 type Urgency bool
 
@@ -27,17 +35,32 @@ type pacer struct {
 	// dueAt is zero unless timer is running.
 	dueAt time.Time
 	timer *time.Timer
+	// applyDuration is the state machine's busy time since measuredAt, and applyScarcity follows from that before.
+	measuredAt    time.Time
+	applyDuration time.Duration
+	applyScarcity float64
+}
+
+// recordApply follows each task that applies entries.
+func (p *pacer) recordApply(start, end time.Time) {
+	p.applyDuration += end.Sub(start)
+	if elapsed := end.Sub(p.measuredAt); elapsed >= utilizationInterval {
+		utilization := float64(p.applyDuration) / float64(elapsed)
+		p.applyScarcity = min(max((utilization-spareUtilization)/(scarceUtilization-spareUtilization), 0), 1)
+		p.measuredAt, p.applyDuration = end, 0
+	}
 }
 
 // getDueTime returns a time in the past if the leader has been idle.
 func (p *pacer) getDueTime(urgency Urgency) time.Time {
+	class, minInterval := batching.Commit, minBatchInterval
 	if urgency == Urgent {
-		return p.policy.GetNextBatchTime(batching.Routine, p.releasedAt)
+		class, minInterval = batching.Routine, 0
 	}
-	if p.policy.GetInterval(batching.Commit) < minBatchInterval {
-		return p.releasedAt.Add(minBatchInterval)
+	if minInterval = max(minInterval, time.Duration(p.applyScarcity*float64(class))); p.policy.GetInterval(class) < minInterval {
+		return p.releasedAt.Add(minInterval)
 	}
-	return p.policy.GetNextBatchTime(batching.Commit, p.releasedAt)
+	return p.policy.GetNextBatchTime(class, p.releasedAt)
 }
 
 // scheduleBatch follows each proposal, and needs the mutex.

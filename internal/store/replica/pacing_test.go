@@ -23,6 +23,20 @@ func TestCommitIntervalFollowsScarcityAndUrgency(t *testing.T) {
 	assert.Equal(t, time.Duration(batching.Routine), getInterval(1, Urgent))
 }
 
+func TestCommitIntervalFollowsTheStateMachinesUtilization(t *testing.T) {
+	p := pacer{policy: batching.NewPolicy(0), releasedAt: time.Now(), measuredAt: time.Now()}
+	for _, step := range []struct{ busy, routine, urgent time.Duration }{
+		{200 * time.Millisecond, minBatchInterval, 0},
+		{900 * time.Millisecond, time.Duration(batching.Commit), time.Duration(batching.Routine)},
+		{100 * time.Millisecond, minBatchInterval, 0},
+	} {
+		end := p.measuredAt.Add(time.Second)
+		p.recordApply(end.Add(-step.busy), end)
+		assert.Equal(t, step.routine, p.getDueTime(Routine).Sub(p.releasedAt))
+		assert.Equal(t, step.urgent, p.getDueTime(Urgent).Sub(p.releasedAt))
+	}
+}
+
 func TestHeldProposalsCommitWithoutALaterOne(t *testing.T) {
 	c := startCluster(t, 1, func(config *Config) { config.Node.Batching = batching.NewPolicy(1) })
 	c.write(1)

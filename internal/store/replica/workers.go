@@ -67,10 +67,16 @@ func (r *Replica) runTasks() error {
 		var tasks []consensus.Task
 		r.update(func() { tasks = r.core.TakeTasks() })
 		for _, task := range tasks {
+			start := time.Now()
 			if err := r.runTrackedTask(task); err != nil {
 				return err
 			}
-			r.update(func() { r.core.FinishTask(task) })
+			end := time.Now()
+			r.update(func() {
+				if r.core.FinishTask(task); len(task.Entries) > 0 {
+					r.pacer.recordApply(start, end)
+				}
+			})
 			if task.Restore != nil {
 				wait.Notify(r.pruneSignal)
 			}
