@@ -51,6 +51,7 @@ then; [docs/](../docs) describes it as it is.
 - [Versions and state checksums](versions-and-checksums.md)
 - [A store proves its state before it serves](state-proof.md)
 - [Starting all stores in a second](store-start.md)
+- [The store at ten times the load](store-density.md)
 - [One monotonic store clock](store-clock.md)
 - [Keeping the audit trail](audit-trail.md)
 - [A record of when caps held](cap-history.md)
