@@ -12,7 +12,7 @@ The reconciler, the ledger and the allocator are the same code as at a controlle
 |---|---|---|
 | What is delegated | The depot, by one record that names an epoch and a lock | Each charger, with a flag that is withdrawn after a silent lease. That only pays off for a takeover from a live site. |
 | How a site releases current | It confirms each instant to itself | A release time in each account of the ledger. Every user of the latest confirmation would have needed a second case. |
-| Step ceilings | Exact ones in the site's memory. A successor learns the steps from the chargers | A stored sum ceiling for each breakpoint. An outage has breakpoints that the store never hears of. |
+| Step ceilings | Exact ones in the site's memory. A successor grants steps only out of headroom | A stored sum ceiling for each breakpoint. An outage has breakpoints that the store never hears of. |
 | Sum ceilings | Only presumed after a closure, as after a restore | True ones. A site exceeds them whenever a cap ends offline, and keeping to them would make a daytime cap last all night. |
 | The offline limit | An operator rule in the policy, and a check of each lease | A safety rule. It pauses vehicles to enforce the limit sooner, at every flap of the link. |
 | Fallbacks at a site | The configured ones | Shares of the offline limit (S19). They would only serve the failure of the site itself, and need a write for each rise. |
@@ -25,6 +25,7 @@ The reconciler, the ledger and the allocator are the same code as at a controlle
 |---|---|---|
 | A rating was exceeded. A failed write had deleted an OCPP charger's lease, which only the site knew. Its successor wrote the guard first, and that failed too | About 1,000 with OCPP | A closure marks both profiles as doubtful, as a restore does |
 | A secured cap was exceeded. After a late confirmation the site started it early, dropped its steps, and repeated a silent charger's limit without them | 6,000 | The rule stays scheduled until it has certainly started |
+| A secured cap was exceeded. It started between a charger's report to a successor and the first grant, which repeated the limit from before the step | About 80,000 | That grant must fit the caps |
 | A report that the store had clamped to the rating proved a total, and understated its history | Under 1,000 | Such a report proves nothing, and makes the history an estimate |
 | Under a total, an offline site held all vehicles at their minimums while it waited for a division | 256 outages | It expects none after 10 s |
 | When the link returned, an OCPP charger sent the stop of its previous vehicle, and the present one was paused | About 1,000 outages | The gateway assumes a vehicle until the charger's queue has drained |

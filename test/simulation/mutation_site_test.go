@@ -93,6 +93,9 @@ var siteMutations = []directedMutation{
 	{selectSiteSequence("closure before a secured cap"), mutation{"D10 successor keeps a ceiling whose steps it does not know", []edit{
 		{siteAuthorityFile, "if !c.HasIssuedGrant() {\n\t\treturn 0", "if true {\n\t\treturn unit.Unlimited"},
 	}}},
+	{selectSiteSequence("closure just before a secured cap"), mutation{"D10 successor repeats a limit from before an unknown step", []edit{
+		{siteAuthorityFile, "a.unknownSteps.hasStartPassed = true", ""},
+	}}},
 	{selectSiteSequence("restore from before a delegation"), mutation{"D11 restore forgets a delegation", []edit{
 		{sitesFile, "if d.Delegation == nil && !d.AllowsSite() {", "if d.Delegation == nil {"},
 	}}},

@@ -15,6 +15,7 @@ var siteSequences = map[string]sequence{
 	"late confirmation amid an outage":          {Features{HasSecondPath: true}, (*world).runLateConfirmationAmidOutage},
 	"late confirmation before a secured cap":    {Features{HasSecondPath: true}, (*world).runLateConfirmationBeforeCap},
 	"closure before a secured cap":              {Features{HasSecondPath: true}, (*world).runClosureBeforeSecuredCap},
+	"closure just before a secured cap":         {Features{HasSecondPath: true}, (*world).runClosureAtStart},
 	"cap that returns after an outage":          {Features{HasSecondPath: true}, (*world).runCapAfterOutage},
 	"restore from before a delegation":          {Features{HasSecondPath: true}, (*world).runRestoreBeforeDelegation},
 	"failed writes around a closure":            {Features{HasOCPP: true}, (*world).runFailedWritesAroundClosure},
@@ -132,6 +133,22 @@ func (w *world) runClosureBeforeSecuredCap() {
 	w.restartSiteOf(0, w.now, w.now)
 	w.scheduleLostCuts(3*time.Second, end)
 	w.runUntil(end)
+}
+
+// runClosureAtStart lets a cap start between a charger's report to the successor and that one's first grant (D10).
+func (w *world) runClosureAtStart() {
+	w.runUntil(w.now + 10*time.Second)
+	start := w.now + 10*time.Second
+	w.saveBindingCap("scheduled", w.drawBindingAmps(), start-w.now)
+	w.runUntil(start - w.drawDuration(time.Second, 4*time.Second))
+	w.restartSiteOf(0, w.now, w.now)
+	w.runUntil(w.now + time.Millisecond)
+	c, _ := w.getSite(0)
+	for w.now < start && len(c.owned) == 0 {
+		w.runUntil(w.now + time.Millisecond)
+	}
+	w.blockPath(c.node, storeNode, start+w.drawDuration(0, time.Second))
+	w.runUntil(start + 10*time.Second)
 }
 
 // saveEndingCap saves a binding cap or total, and runs until an outage has begun before its end. The returned rule has no end.

@@ -43,6 +43,7 @@ type Authority struct {
 	editRevision unit.Revision
 	// isFromBackup is set if no owner had written to the depot between a restore and this authority.
 	isFromBackup bool
+	unknownSteps unknownStepState
 	// horizonJumpSum is the clock's sum of jumps at the latest followJumps.
 	horizonJumpSum time.Duration
 

@@ -67,7 +67,9 @@ func (c *Charger) ClampIncrease(amps, keptAmps unit.Amps) unit.Amps {
 	if c.KeepsLimit() {
 		amps = c.clampUnleased(amps)
 	}
-	keptAmps = min(keptAmps, c.getRenewableAmps())
+	if keptAmps = min(keptAmps, c.getRenewableAmps()); c.mayHaveTakenUnknownStep() {
+		keptAmps = 0
+	}
 	if amps <= keptAmps || a.isUnconfirmed {
 		return min(amps, keptAmps)
 	}

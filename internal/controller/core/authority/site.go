@@ -159,3 +159,32 @@ func (c *Charger) getKnownStepAmps(at ledger.Breakpoint) unit.Amps {
 	}
 	return c.held.latestGrant.GetAmpsAt(at, c.authority.clock.GetEarliest(at.Nominal))
 }
+
+// unknownStepState is that of any owner that follows a site.
+type unknownStepState struct {
+	// isResolved is set once every charger with unknown steps has had a grant.
+	isResolved bool
+	// hasStartPassed is set by RecordPassedStart.
+	hasStartPassed bool
+}
+
+func (c *Charger) awaitsKnownSteps() bool {
+	return c.hasUnknownSteps && !c.HasIssuedGrant()
+}
+
+// NeedsPassedStarts reports whether a call of RecordPassedStart could still change any grant.
+func (a *Authority) NeedsPassedStarts() bool {
+	s := &a.unknownSteps
+	s.isResolved = s.isResolved || !layout.ContainsIndex(len(a.chargers), func(index int) bool { return a.chargers[index].awaitsKnownSteps() })
+	return !s.isResolved && !s.hasStartPassed
+}
+
+// RecordPassedStart says that a scheduled rule may have started since the epoch began.
+func (a *Authority) RecordPassedStart() {
+	a.unknownSteps.hasStartPassed = true
+}
+
+// mayHaveTakenUnknownStep reports whether the charger's report may be from before a step that an exceeded cap relies on (D10).
+func (c *Charger) mayHaveTakenUnknownStep() bool {
+	return c.authority.unknownSteps.hasStartPassed && c.awaitsKnownSteps() && c.isAboveCap()
+}

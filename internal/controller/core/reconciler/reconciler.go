@@ -163,7 +163,7 @@ func New(config Config, now unit.Instant, update *wire.DepotUpdate, wide *policy
 		Config: config.Delivery, Clock: r.clock, Revision: unit.Revision(update.Revision), NeedsConfirmation: true, IsCongested: r.isCongested,
 		Random: rand.NewPCG(update.Epoch, uint64(crc32.ChecksumIEEE([]byte(update.DepotId)))),
 	}
-	r.scanAt = now.Add(r.shared.GetJitter(scanPeriod))
+	r.scanAt, r.site.createdAt = now.Add(r.shared.GetJitter(scanPeriod)), now
 	defer r.recoverFailure()
 	r.applyAssignment(now, update, wide)
 	r.applyPlanning(now, update)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
@@ -26,6 +27,10 @@ type siteState struct {
 	offlineRuleIDs []string
 	// phases is nil while the store starts and ends the scheduled rules.
 	phases *localPhases
+	// These two are for any owner that follows a site. createdAt is the argument of New,
+	// and startsCheckedFor the authority for which watchPassedStarts has last searched the rules.
+	createdAt        unit.Instant
+	startsCheckedFor *authority.Authority
 }
 
 // useConfiguredFallbacks adapts a site's layout. It needs no shares of the offline limits, since it goes on granting without the store.

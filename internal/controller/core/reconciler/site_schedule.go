@@ -122,3 +122,20 @@ func (r *Reconciler) endLocalPhases() {
 	r.schedule.rules, r.schedule.calendar.Uncertainty, r.site.phases = p.storedScheduled, 0, nil
 	r.handleLocalRuleChange()
 }
+
+// watchPassedStarts tells the authority of an active rule that has started in this epoch. A charger may
+// have taken a site's step for it since its latest report, and no stored ceiling shows that (D10).
+func (r *Reconciler) watchPassedStarts() {
+	if !r.clock.IsKnown() || !r.needsAllocation && r.site.startsCheckedFor == r.authority || !r.authority.NeedsPassedStarts() {
+		return
+	}
+	r.site.startsCheckedFor = r.authority
+	createdAt := r.site.createdAt
+	from := r.clock.GetNominalStoreTime(createdAt).Add(-r.clock.GetUncertainty() - r.clock.GetStoreConfirmedAt().Sub(createdAt)/50 - time.Second)
+	hasStarted := func(rule *wire.Rule) bool {
+		return r.hasStartBetween(rule, from, r.getLatestTime().Add(maxActivationDelay))
+	}
+	if wide, _ := r.selection.ListRules(); slices.ContainsFunc(wide, hasStarted) || len(r.policy.ListOwnRuleIDs(hasStarted)) > 0 {
+		r.authority.RecordPassedStart()
+	}
+}
