@@ -170,7 +170,7 @@ func (o *oracle) allowWithdrawal(until time.Duration) {
 
 // observeClockJump keeps what was secured. It still holds from its start by the slower of the two clocks.
 func (o *oracle) observeClockJump() {
-	o.reportsOutdatedAt = o.now
+	o.reportsOutdatedAt, o.clockCorrectedAt = o.now, o.now
 	o.allowWithdrawal(o.now)
 	for p := range o.listPromises {
 		if p.isScheduled() {

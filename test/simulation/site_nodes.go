@@ -22,6 +22,8 @@ type siteNodes struct {
 	replacedSites       []*controller
 	// siteSilentAt is the latest time at which isSiteSilent held for any depot.
 	siteSilentAt time.Duration
+	// clockCorrectedAt is the time of the latest jump of the store's clock, or 0.
+	clockCorrectedAt time.Duration
 }
 
 // siteProcess is the part of a controller that only a site node has.

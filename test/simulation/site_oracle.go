@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
@@ -54,6 +55,9 @@ func (o *oracle) checkSiteLimits() {
 			o.siteSilentAt = o.now
 		}
 		depot, lease := o.findSoleSite(depotIndex)
+		if depot != nil && depot.confirmedAt < o.clockCorrectedAt && o.now-depot.confirmedAt > minLocalPhaseDelay {
+			o.withdrawEndingCaps(depotIndex)
+		}
 		if depot == nil || o.now-depot.confirmedAt <= lease {
 			continue
 		}
@@ -79,6 +83,25 @@ func (o *oracle) checkSiteLimits() {
 						depotIDs[depotIndex], circuitIDs[circuit], amps, limitAmps, depot.confirmedAt, o.formatExposures())
 				}
 			}
+		}
+	}
+}
+
+// withdrawEndingCaps is for a site that has missed a correction of the store's clock, and so ends caps by the wrong time. Their starts are still checked.
+func (o *oracle) withdrawEndingCaps(depotIndex int) {
+	withdraw := func(p *promise) {
+		if p.isScheduled() && p.isActive && p.secured == nil && p.phaseStartedAt < o.now && p.nextChangeMicros != rules.Never {
+			p.withdraw()
+		}
+	}
+	for _, c := range o.caps {
+		if c.depotIndex == depotIndex {
+			withdraw(&c.promise)
+		}
+	}
+	for _, t := range o.totals {
+		if t.coversSite[depotIndex] {
+			withdraw(&t.promise)
 		}
 	}
 }
