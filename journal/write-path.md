@@ -84,6 +84,30 @@ in a closed loop on 14,000 connections for 6 s, without TLS. A safety token wrot
 The wrong guess was that a loop of their own would protect safety writes. That loop wakes through the runtime's poller like any connection. The gate instead moves the queue into the process: each role gets 64 requests for each
 pass through the poller, and a client that waits sends nothing more. It refuses nothing that passed before, so health checks still succeed. A safety write that `net/http` serves took the same, at most 305 ms.
 
+## Beside large requests
+
+A probe asked for `/healthz` 100 times a second during `abuse`, on 16 cores. That is the api's own part of the latency, and its p99 was 89 to 125 ms. The node used 2.5 to 3 of its 4 processors, allocated 750 MB/s,
+and collected every 0.15 to 0.5 s. The guess was that writes waited to assist the collector. One run each, with the full-size requests beside 3,000 chargers:
+
+| | Probe's p99, ms | Api, cores | Its RSS, GiB |
+|---|---|---|---|
+| Unchanged | 89 | 3.0 | 1.1 |
+| 2 GiB of heap ballast, so few collections | 25 | 2.6 | 4.9 |
+| **`GOMAXPROCS` 12, with the slots of 4** | 5.6 | 3.5 | 0.9 |
+| Both | 4.2 | 3.1 | 2.7 |
+
+So writes waited for a processor. The slots for bodies and lists take half of them, but the encoder of rules, the decoding of gRPC answers and the collector take the rest. Putting those into slots too was not built: a controller's answer
+would wait behind a body's 0.5 s and time out. The node now adds 8 processors until 10 s after its last large request. In a container with a CPU limit it does not, since the kernel would throttle all threads; there the delay remains.
+
+| `abuse` with 60,000 chargers, 16 s, alternating | Probe's p99, ms | Convergence p50; p99, ms | Safety cut p99, ms |
+|---|---|---|---|
+| With spare processors | 8.6 | 12.4; 84 | 46 |
+| Without | 20 | 9.4; 65 | 49 |
+| With | 7.5 | 11.0; 55 | 37 |
+
+**`abuse` still misses 50 and 25 ms, and the whole path shows no clear gain.** Its slowest changes fall into one or two half seconds of each run, in which the probe stays under 17 ms, so they wait in a later stage. These 16 cores also ran the load,
+and were busy enough for batching.
+
 ## The memory of dense bodies
 
 Peak RSS of a node when operator, utility, admin and safety tokens each send one body at once:
