@@ -19,7 +19,7 @@ Two cases differ. Real chargers each have a processor, so in the first only the 
 2. **The gateway took its own delay for the chargers' silence.** It closed a sole standby session 3 s after the owner's notice, while its probe request was still queued or the answer was dropped. That closed 5,700 a second.
 3. **Answers to probes waited behind grants,** so chargers gave up paths that worked.
 4. **Handshakes did not yield.** Their rate followed the pings, which overtake the queue of frames.
-5. **The simulator ran timeouts ahead of unread answers.** Each timer was a goroutine, and thousands of them stood before the one that read the datagrams. Its chargers received no grant for 20 s.
+5. **The simulator ran timeouts ahead of unread answers.** Each timer was a goroutine, and thousands of them stood before the one that read the datagrams. Its chargers received almost no grant for 20 s.
 
 ## Changes (`433077c6`, `00d38940`)
 
@@ -41,6 +41,6 @@ No cap was exceeded in the runs that were verified. Leases expire and vehicles s
 
 - With the simulators on the same core, the recovery takes a minute. That core is then three quarters busy without any handshake, and every gateway of the cluster is slow at once, so controllers also give up their depots.
 - A charger closes a silent connection before it has another. If it kept both until one answers, a stall of a gateway would cost no handshake. That is a change of firmware, and was not built.
-- A charger that reconnects elsewhere returns home 5 to 25 s later, which adds up to two thirds to the handshakes of a recovery.
+- A charger that reconnects elsewhere returns home 5 to 25 s later, with a second handshake.
 - **Two frozen gateways** still cost a charger 5 to 11 s. Behind a NAT, only the charger can open a third path, and to notice within a second it must probe twice a second: 120,000 round trips a second for 60,000 chargers,
   four times all of `peak`.
