@@ -54,7 +54,7 @@ because `ws.Dialer` refuses a subprotocol in other letter case, which the earlie
 ### One home for each depot
 
 `storm` for 12 s and `outage` for 44 s, with 60,000 chargers on 32 EPYC cores, alternating, three seeds. All twelve runs verified. The host delayed the virtual CPUs for 3 to 26 s in the runs without
-homes, and 3 to 8 s in those with them. Figures are ms at p99. The losing design is the parent of `19e039fd`.
+homes, and 3 to 8 s in those with them. Figures are ms at p99. Both builds were later ones that differed only in the homes; the losing design is in the parent of `19e039fd`.
 
 | | Chargers dealt over all gateways | One home |
 |---|---|---|
@@ -76,9 +76,31 @@ The simulator orders depots by a hash before it cuts the fleet into equal ranges
 - **Deriving a standby session's cipher for each datagram** would save 11% of the live heap and add a third to the allocation rate. By that estimate it is no better than collecting more often.
 - **A `Status` that omits what has not changed** could save about 8% of an OCPP gateway. Every field of the handover would need to track its changes, and a mistake would lose billing data.
 
+## Result
+
+`peak` for 12 s with 60,000 chargers on 32 EPYC cores, alternating, seeds 420300 to 420302. The host delayed the virtual CPUs for 1 to 47 s in each set of runs. "After" is `60ca5619` with the
+other roles' changes of the same time, among them a smaller heap headroom. Memory includes 5 KiB of the binary.
+
+| | `e053406b` | After | Aim |
+|---|---|---|---|
+| Native: gateways' cores | 2.48, 2.39, 2.30 | **1.78, 1.75, 1.73** | 1.2, with scarce CPU |
+| KiB for each charger | 30.2, 30.1, 29.5 | **16.7, 17.0, 16.6** | 12 |
+| Convergence; safety cut, ms at p99 | 14.5, 12.0, 11.7; 8.1, 8.6, 7.7 | 11.7, 11.4, 11.2; 7.8, 6.9, 7.3 | 12; 8 |
+| The simulators' cores | 2.22, 2.14, 2.03 | 1.50, 1.50, 1.49 | |
+| OCPP: gateways' cores | 7.55, 7.88, 7.67 | **3.80, 3.85, 4.03** | 3, with scarce CPU |
+| KiB for each charger | 89.9, 86.4, 88.0 | 30.8, 30.6, 30.9 | 30 |
+| Convergence; safety cut | 20.3, 16.8, 14.9; 14.1, 11.0, 9.4 | 15.7, 18.1, 17.4; 10.3, 11.4, 10.8 | 30 |
+| OCPP with `--server-cpus 6`: gateways' cores | Not run | 2.69, 2.65, 2.80 | 3 |
+| Convergence; safety cut | | **4,460, 3,862, 5,339; 862, 935, 1,232** | 50; 25 |
+
+**Six cores do not hold OCPP's `peak`,** and those three runs violate P4; all others verified. The cores are saturated: gateways 2.7, controllers 1.9, stores 1.0 and the api 0.3, and the
+routine changes queue. With scarce CPU, native gateways took 0.88 Xeon cores in one run with `--server-cpus 3`, which was saturated too. That is 2.2 times their roofline.
+
 ## What stands in the way
 
 - **Native:** with scarce CPU, a third of a gateway is the system calls on chargers' sockets, so the rest cannot fall by more than a factor of three. No other item exceeds 7%.
-- **OCPP:** a `Status` is 3.6 KB of objects, built for each answer. Building, encoding and collecting it is about a quarter of the gateway.
+- **OCPP:** a `Status` is 2.4 KB of objects, built for each answer. Building, encoding and collecting it is about a quarter of the gateway. The controllers, which decode it, take 0.9 cores more than with native
+  chargers. A short acknowledgement beside the full `Status` is therefore the next step toward six cores.
+- **Native memory:** of 6.9 KiB that are live, 2.3 are three AES-GCM states. The binary and the collector's headroom are the other 10.
 - **Each gateway holds the ids of the whole fleet,** about 130 bytes each. That is 0.8 KiB for each of its own chargers with six gateways, and 8 KiB with sixty.
 - **A relay to a CSMS** still has one sleeping goroutine, which dials again when the connection ends.

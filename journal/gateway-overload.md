@@ -33,13 +33,16 @@ The gateway's changes were measured together.
 | Expired leases | 43,245 | 7,345 |
 | Convergence p99 | Changes did not converge by the end, 60 s later | 0.6 s after about 10 s, and then 0.6 to 1.2 s while the handshakes last |
 | Simulators starve too: connections 60 s later | 4,500 of 30,000, and falling | All |
-| Convergence p99 | Not verified; the simulators received under 800 grants a second | Falls from 31 s to 3 s within those 60 s |
+| Convergence p99 | Not verified; the simulators received under 800 grants a second | Falls from 42 s to 7 s within those 60 s |
 
 No cap was exceeded in the runs that were verified. Leases expire and vehicles stop in all of them, because a gateway with 1% of a core serves nobody.
 
 ## What remains
 
-- With the simulators on the same core, the recovery takes a minute. That core is then three quarters busy without any handshake, and every gateway of the cluster is slow at once, so controllers also give up their depots.
+- **With the simulators on the same core, P4 does not return within a minute.** Nearly all chargers have a path and a lease 20 s after the starvation, but that core is three quarters busy without any handshake, and stays saturated.
+  A second run, with the later rule that the handshake rate rises only after a period without any backlog, was no better: 28,900 connections after 60 s, a p99 of 12 to 18 s, and changes that had not converged
+  at its end. Its gateways had a backlog before the starvation, and it also listed a simulator's chargers several times on that core. So that rule has no measured gain.
+- The run on separate machines has not been repeated here.
 - A charger closes a silent connection before it has another. If it kept both until one answers, a stall of a gateway would cost no handshake. That is a change of firmware, and was not built.
 - A charger that reconnects elsewhere returns home 5 to 25 s later, with a second handshake.
 - **Two frozen gateways** still cost a charger 5 to 11 s. Behind a NAT, only the charger can open a third path, and to notice within a second it must probe twice a second: 120,000 round trips a second for 60,000 chargers,
