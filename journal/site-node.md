@@ -31,6 +31,12 @@ sites' problems as metrics, because Prometheus cannot reach a depot either.
 
 The start of an outage is in the replicated state. In a leader's memory, each election would have reset "offline since".
 
+## Two faults that chaos missed
+
+Both need a live site process without the depot, which no scenario had. A spare that connected during an outage kept the store's one session of that depot, so the holder of
+the delegation never returned. The holder now displaces any other lock. And a site whose depot had lost `site_node` refused its chargers as unknown, which made
+them start over at the site. It now closes their connections as a central gateway does for a delegated depot.
+
 ## Periods
 
 | | Central | Site |

@@ -15,10 +15,17 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/veltra-depots/ampgrant/internal/common/node"
+	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller"
 	"github.com/veltra-depots/ampgrant/internal/gateway"
 	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
+)
+
+const (
+	// assignmentTimeout is how long a site keeps its chargers without an epoch. A start or a closure takes a few round trips.
+	assignmentTimeout    = 2 * time.Second
+	ownershipCheckPeriod = 250 * time.Millisecond
 )
 
 // Config configures Run. Both roles have the same Node, whose credentials are a site's.
@@ -97,9 +104,23 @@ type localDirectory struct {
 	site *site
 }
 
+// WatchDirectory lists the depot as delegated to another node while the site lacks it. The gateway
+// then closes its chargers' connections, so that they try the central gateways.
 func (d localDirectory) WatchDirectory(ctx context.Context, handle func(*wire.Directory)) {
-	handle(&wire.Directory{Controllers: []*wire.ControllerEntry{{Name: d.site.node.Name}}})
-	<-ctx.Done()
+	controllers := []*wire.ControllerEntry{{Name: d.site.node.Name}}
+	handle(&wire.Directory{Controllers: controllers})
+	for ownedAt, wasElsewhere := time.Now(), false; wait.Sleep(ctx, ownershipCheckPeriod) == nil; {
+		if d.site.controller.GetSiteStatus().Summary != nil {
+			ownedAt = time.Now()
+		}
+		if isElsewhere := time.Since(ownedAt) >= assignmentTimeout; isElsewhere != wasElsewhere {
+			directory := &wire.Directory{Controllers: controllers}
+			if wasElsewhere = isElsewhere; isElsewhere {
+				directory.Depots = []*wire.DepotEntry{{Id: d.site.node.Credentials.DepotID, IsDelegated: true}}
+			}
+			handle(directory)
+		}
+	}
 }
 
 func (localDirectory) IsDirectoryFresh() bool {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sync"
@@ -34,6 +35,7 @@ type siteContact struct {
 	limiter *rate.Limiter
 	// siteContactTable.mutex guards the rest. session is nil unless one is open.
 	session     *session
+	lockID      []byte
 	requestedAt time.Time
 	// ownerHeardAt is the latest requestedAt of the owner in the delegation with epoch.
 	epoch        uint64
@@ -56,16 +58,38 @@ func (t *siteContactTable) getContactLocked(depotID string) *siteContact {
 	return t.contacts[depotID]
 }
 
-// recordRequest fails while another process serves the depot, since the two would replace each other's registration in turn.
+// recordOpening precedes a session's first request. The machine that holds the delegation displaces a spare that connected during its outage.
+func (t *siteContactTable) recordOpening(sender *session, lockID []byte, holdsDelegation bool, now time.Time) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	contact := t.getContactLocked(sender.peer.DepotID)
+	if holdsDelegation && !bytes.Equal(contact.lockID, lockID) {
+		contact.session = nil
+	}
+	err := contact.recordSender(sender, now)
+	if err == nil {
+		contact.lockID = lockID
+	}
+	return err
+}
+
 func (t *siteContactTable) recordRequest(sender *session, now time.Time) (*rate.Limiter, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	contact := t.getContactLocked(sender.peer.DepotID)
-	if other := contact.session; other != nil && other.id != sender.id && other.ctx.Err() == nil && now.Sub(contact.requestedAt) < wire.SiteSilenceTimeout {
-		return nil, status.Errorf(codes.AlreadyExists, "another process is running as %q, a site of the depot %q", other.id.Name, sender.peer.DepotID)
+	return contact.limiter, contact.recordSender(sender, now)
+}
+
+// recordSender fails while another process serves the depot, since the two would replace each other's registration in turn.
+func (c *siteContact) recordSender(sender *session, now time.Time) error {
+	if other := c.session; other != nil && other.id != sender.id {
+		if other.ctx.Err() == nil && now.Sub(c.requestedAt) < wire.SiteSilenceTimeout {
+			return status.Errorf(codes.AlreadyExists, "another process is running as %q, a site of the depot %q", other.id.Name, sender.peer.DepotID)
+		}
+		c.lockID = nil
 	}
-	contact.session, contact.requestedAt = sender, now
-	return contact.limiter, nil
+	c.session, c.requestedAt = sender, now
+	return nil
 }
 
 // paceSite waits until the site may send sizeBytes.
@@ -87,6 +111,10 @@ func (s *session) admitSite(open *wire.SessionOpen, registration *wire.Controlle
 		return status.Errorf(codes.InvalidArgument, "open.site.lock_id has %d bytes, expected 1 to %d", len(lockID), maxLockIDBytes)
 	}
 	registration.Address, registration.Site = "", &wire.Site{DepotId: s.peer.DepotID, LockId: lockID}
+	holdsDelegation := readState(s.term.machine, func(current *state.State) bool { return current.HoldsDelegation(s.peer.DepotID, lockID) })
+	if err := s.term.siteContacts.recordOpening(s, lockID, holdsDelegation, time.Now()); err != nil {
+		return err
+	}
 	if err := s.paceSite(siteOpeningOverheadBytes); err != nil {
 		return err
 	}

@@ -136,6 +136,20 @@ func TestSecondProcessOfASiteIsRefusedWhileTheFirstIsHeard(t *testing.T) {
 	assert.Equal(t, codes.AlreadyExists, status.Code(err), err)
 }
 
+func TestHolderOfTheDelegationDisplacesASpareSite(t *testing.T) {
+	c := newSiteCluster(t)
+	c.openSession(c.site, newSiteOpen(1)).cancel()
+	spareOpen := newSiteOpen(2)
+	spareOpen.Site.LockId = []byte("another lock")
+	c.openSession(c.site, spareOpen)
+
+	_, err := startSession(t, c.site, newSiteOpen(1)).stream.Recv()
+
+	require.NoError(t, err)
+	_, err = startSession(t, c.site, spareOpen).stream.Recv()
+	assert.Equal(t, codes.AlreadyExists, status.Code(err), err)
+}
+
 func TestOutageOfASiteOutlastsARestartAndMovesNoDepot(t *testing.T) {
 	c := newSiteCluster(t)
 	c.openSession(c.site, newSiteOpen(1))

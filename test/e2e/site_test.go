@@ -140,6 +140,22 @@ func TestSiteTakesAndReturnsItsDepot(t *testing.T) {
 	c.recordMarker(history.MarkerFaultEnd)
 }
 
+func TestSiteSendsItsChargersAwayWithoutSiteNode(t *testing.T) {
+	t.Parallel()
+	depot := newSiteDepot("a", "van")
+	useOCPP(depot, 1, leased)
+	c := startSiteCluster(t, localcluster.Config{}, depot)
+	c.plug("a", "van")
+	c.waitForLimits(limits{"a": maxAmps, "van": maxAmps})
+
+	depot.HasSite = false
+	c.applyTopology(depot)
+
+	c.putRule("cap", newDepotCap("north", 40))
+	c.waitForLimits(limits{"a": 20, "van": 20})
+	c.waitForOwner(`controller-\d`)
+}
+
 func TestSiteOnAnotherMachineWaitsForAnAttestation(t *testing.T) {
 	t.Parallel()
 	c := startSiteCluster(t, localcluster.Config{}, newSiteDepot("a"))

@@ -106,7 +106,7 @@ func (r *Router) checkConnection(c *connection, current reachability) {
 	case current == ownerUnknown && r.hasShedTimeoutExpired(c) && r.isTrialDue(c):
 		r.startTrial(c)
 	case c.hasHello && (current == ownerSite || current == ownerAbsentOrSite && r.now-c.reachabilitySince >= UnclaimedTimeout):
-		r.Close(c.id, ReasonSiteOwned, fmt.Sprintf("no central controller has charger_id %q; connect to the site node of its depot", c.chargerID))
+		r.Close(c.id, ReasonSiteOwned, fmt.Sprintf("no controller here has charger_id %q; connect to the site node of its depot, or from that to a central gateway", c.chargerID))
 	case current == ownerUndefined && r.now-c.reachabilitySince >= UnclaimedTimeout:
 		r.Close(c.id, ReasonUnknownCharger, fmt.Sprintf("charger_id %q is in no depot", c.chargerID))
 	case c.isSolePath && c.isStandby && r.getAttentiveTime()-c.solePathSince >= SolePathTimeout:

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"bytes"
+
 	"maps"
 	"slices"
 
@@ -16,6 +18,12 @@ func (s *State) GetDelegationEpoch(depotID string) uint64 {
 		return own.Delegation.GetEpoch()
 	}
 	return 0
+}
+
+// HoldsDelegation reports whether the depot is delegated to a site with this lock.
+func (s *State) HoldsDelegation(depotID string, lockID []byte) bool {
+	own := s.fleet.Depots[depotID]
+	return own != nil && own.Delegation != nil && bytes.Equal(own.Delegation.LockId, lockID)
 }
 
 // LocateCharger reports whether the depot depotID has the charger, or else whether another does.
