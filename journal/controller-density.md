@@ -34,7 +34,7 @@ A receiver runs a round itself while it is under 25% busy. Workers take the rest
 |---|---|
 | Rounds that wait for a scarce CPU | `peak --server-cpus 4 --duration 12s` on an EPYC, three pairs with `vcpu_wait_s` of 2 to 12: 0.79 to 0.83 cores and a p99 of 69 to 117 ms without, 0.76 to 0.79 and 60 to 64 ms with |
 | Rounds that wait for the messages' rate | Not measured alone. With all changes of every role, a controller of 150,000 chargers went from 2.5 to 1.95 cores, and from 1.45 to 1.0 GiB |
-| Writes are spaced by half of a confirmation's round trip, up to 8 ms | Not measured. With 600,000 chargers, the controllers' 4,300 requests a second were 37% of the log's entries, and the applier was saturated. At 8 ms they are about 500 |
+| Writes are spaced by half of a confirmation's round trip, up to 8 ms | With 600,000 chargers, the controllers' 4,300 requests a second were 37% of the log's entries, and the applier was saturated. At 8 ms they would be about 500, which is not measured. Three pairs at scale 0.4 on two cores of a very busy machine show nothing: p99 44 to 103 ms without, and 91 to 171 with |
 | Prefetching the state of up to eight chargers before their statuses or grants | `BenchmarkSecondOfPeak`, three pairs: 0.402 to 0.417 cores, then 0.385 to 0.388 |
 | Events judge caps on the live ledger instead of a snapshot, and keep chargers' states by index instead of in maps | The collector's share of the profile fell from 4.9 to 1.7%, and its memory from 240 to about 70 bytes a charger. All allocations fell from 25 to 13 MB/s at scale 0.5 |
 | Reports are spread over their 2 s, and the periodic ones over their minute | Not measured alone. Before, the record stores took up to 3 cores for 0.3 s whenever 45,000 connectors were reported together |
