@@ -25,6 +25,8 @@ import (
 const (
 	providerTimeout = 5 * time.Second
 	maxValidity     = 7 * 24 * time.Hour
+	// keyFetchErrorPrefix starts the error of package oidc for an unavailable jwks_uri, which has no type of its own.
+	keyFetchErrorPrefix = "failed to verify signature: fetching keys"
 )
 
 // ErrProviderUnavailable marks a failure that says nothing about the person.
@@ -71,11 +73,10 @@ type Person struct {
 
 // NewProvider makes no request. It returns nil if config has no issuer.
 func NewProvider(config Config) (*Provider, error) {
-	issuer, err := url.Parse(config.Issuer)
 	switch {
 	case config.Issuer == "" && config.ClientID == "":
 		return nil, nil
-	case err != nil || issuer.Host == "" || issuer.Scheme != "https" && (issuer.Scheme != "http" || !net.ParseIP(issuer.Hostname()).IsLoopback()):
+	case !isSecureURL(config.Issuer):
 		return nil, fmt.Errorf("--oidc-issuer %q must start with https://", config.Issuer)
 	case config.ClientID == "":
 		return nil, errors.New("--oidc-issuer needs --oidc-client-id")
@@ -93,11 +94,34 @@ func NewProvider(config Config) (*Provider, error) {
 	return p, nil
 }
 
+// isSecureURL reports whether address uses HTTPS, or HTTP to a loopback address.
+func isSecureURL(address string) bool {
+	parsed, err := url.Parse(address)
+	return err == nil && parsed.Host != "" && (parsed.Scheme == "https" || parsed.Scheme == "http" && net.ParseIP(parsed.Hostname()).IsLoopback())
+}
+
+// validateEndpoints keeps passwords, the client's secret and the signing keys off unencrypted connections.
+func validateEndpoints(provider *oidc.Provider) error {
+	var metadata map[string]any
+	if err := provider.Claims(&metadata); err != nil {
+		return err
+	}
+	for _, field := range []string{"authorization_endpoint", "token_endpoint", "jwks_uri"} {
+		if address, _ := metadata[field].(string); !isSecureURL(address) {
+			return fmt.Errorf("its %s %.200q must start with https://", field, address)
+		}
+	}
+	return nil
+}
+
 func (p *Provider) discover(ctx context.Context) (*discovery, error) {
 	if known := p.discovered.Load(); known != nil {
 		return known, nil
 	}
 	provider, err := oidc.NewProvider(oidc.ClientContext(ctx, p.http), p.config.Issuer)
+	if err == nil {
+		err = validateEndpoints(provider)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrProviderUnavailable, err)
 	}
@@ -144,6 +168,9 @@ func (p *Provider) VerifyPerson(ctx context.Context, request *client.SignOnReque
 		rawToken, _ = redeemed.Extra("id_token").(string)
 	}
 	idToken, err := found.verifier.Verify(ctx, rawToken)
+	if err != nil && strings.HasPrefix(err.Error(), keyFetchErrorPrefix) {
+		return nil, fmt.Errorf("%w: %.200s", ErrProviderUnavailable, err.Error())
+	}
 	if err != nil {
 		return nil, fmt.Errorf("the ID token is not valid: %.200s", err.Error())
 	}
@@ -153,6 +180,10 @@ func (p *Provider) VerifyPerson(ctx context.Context, request *client.SignOnReque
 	var claims map[string]any
 	if err := idToken.Claims(&claims); err != nil {
 		return nil, err
+	}
+	// Package oidc also accepts the token of another client that has this one among its audiences.
+	if party, hasParty := claims["azp"]; (hasParty || len(idToken.Audience) > 1) && party != p.config.ClientID {
+		return nil, fmt.Errorf("the ID token was issued to another client: its azp is not %q", p.config.ClientID)
 	}
 	return p.readPerson(claims)
 }
