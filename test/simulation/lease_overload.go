@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
 // overloadSeconds covers the longest lease and settle time of a schedule.
@@ -85,4 +86,29 @@ func (w *world) computeShares(fixedAmps map[*device]int32) map[*device]int32 {
 		}
 	}
 	return w.allocateReference(later, w.getPresentOrder(), fixedAmps)
+}
+
+// runLeaseOverloadWithoutTrust has two stations that lose their trust, below a rating that leaves quirkCapAmps beside the maximum base load.
+// The readings and the overload have room for more, but no lease ends what these draw.
+func (w *world) runLeaseOverloadWithoutTrust() {
+	for _, m := range w.meters {
+		m.amps = phaseAmps{}
+	}
+	for _, s := range w.stations {
+		s.updateFirmware()
+	}
+	for _, d := range w.devices {
+		w.saveRule(&wire.Rule{Id: d.slot.id, Tier: "safety", Scope: &wire.Scope{Charger: d.slot.id}, MaxAmps: new(int32(0))})
+	}
+	w.editTopology(func(edited *wiring) {
+		for index, fuse := range edited.depots[0].Circuits {
+			fuse.RatingAmps = w.computeMaxBaseLoad()[0][index][0] + quirkCapAmps
+			fuse.MaxOverloadPercent, fuse.MaxOverloadSeconds = new(int32(100)), overloadSeconds
+		}
+	})
+	w.settleQuirks()
+	w.mustKeepQuirkCap = true
+	if w.runUntil(w.now + steadyDuration); w.sumQuirkDraw() == 0 {
+		w.oracle.recordViolation(PropertyConvergence, "no vehicle charges, although the rating has room")
+	}
 }

@@ -54,6 +54,12 @@ var leaseOverloadMutations = []directedMutation{
 	{selectLeaseOverload, mutation{"S17 lease overload also applies to caps", []edit{
 		{"internal/controller/core/policy/policy.go", "min(p.layout.Circuits[circuit].WorstCaseRatingAmps, combined[sumCap])", "p.layout.Circuits[circuit].WorstCaseRatingAmps"},
 	}}},
+	{[]string{"-run", "^TestChargersWithoutTrustGetNoLeaseOverload$"}, mutation{"S17 chargers without trust get a lease overload", []edit{
+		{"internal/controller/core/delivery/ocpp_admission.go", "if r.Layout.HasLeaseOverload {", "if false {"},
+	}}},
+	{[]string{"-run", "^TestChargersWithoutTrustGetNoLeaseOverload$"}, mutation{"S17 charger without trust rises into a lease overload", []edit{
+		{"internal/controller/core/delivery/ocpp_admission.go", "r.boundUnleasedIncreases()", ""},
+	}}},
 	{selectLeaseOverloadOffline, mutation{"S17 lease overload outlasts the leases", []edit{
 		{"internal/controller/core/authority/lease_overload.go", "if amps <= keptAmps {", "if true {"},
 	}}},

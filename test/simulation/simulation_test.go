@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -41,8 +42,9 @@ var testOptions = map[string]Options{
 	"TestSlowMeterSchedules":            {HasSlowMeters: true, Features: Features{HasMeters: true}},
 	"TestLeaseOverloadSchedules":        {HasLeaseOverload: true, Features: Features{HasMeters: true}},
 	"TestLeaseOverloadOCPPSchedules":    {HasLeaseOverload: true, Features: Features{HasMeters: true, HasOCPP: true}},
-	"TestLeaseOverloadOfflineSchedules": {HasLeaseOverload: true, HasOfflineLimits: true, Features: Features{HasMeters: true}, Properties: safetyProperties},
-	"TestLeaseOverloadQuirkSchedules":   {HasLeaseOverload: true, Features: Features{HasMeters: true, HasOCPP: true, HasQuirks: true}, Properties: safetyProperties},
+	"TestLeaseOverloadOfflineSchedules": {HasLeaseOverload: true, HasOfflineLimits: true, Features: Features{HasMeters: true}},
+	// The base load often fills the cap of these, so that no vehicle may charge.
+	"TestLeaseOverloadQuirkSchedules": {HasLeaseOverload: true, Features: Features{HasMeters: true, HasOCPP: true, HasQuirks: true}, Properties: safetyProperties},
 
 	"TestPlanSchedules":        {HasDepartures: true},
 	"TestPlanOfflineSchedules": {HasDepartures: true, HasOfflineLimits: true},
@@ -205,6 +207,23 @@ func TestLeaseOverloadOfflineSchedules(t *testing.T) {
 
 func TestLeaseOverloadQuirkSchedules(t *testing.T) {
 	checkSchedules(t, (*scheduleCount+19)/20, testOptions[t.Name()])
+}
+
+func TestChargersWithoutTrustGetNoLeaseOverload(t *testing.T) {
+	options := testOptions["TestLeaseOverloadQuirkSchedules"]
+	options.Properties, options.runSequence = "", (*world).runLeaseOverloadWithoutTrust
+	checkSchedules(t, (*scheduleCount+49)/50, options)
+}
+
+func TestKnownFaultOfATakeoverWithoutTrustUnderALeaseOverload(t *testing.T) {
+	run := func(w *world) {
+		w.runLeaseOverloadWithoutTrust()
+		require.Nil(t, w.oracle.violation)
+		w.forceTakeover()
+		w.runUntil(w.now + time.Minute)
+	}
+	options := testOptions["TestLeaseOverloadQuirkSchedules"]
+	expectFault(t, "takeover without trust under a lease overload", knownFault{options.Features, run, PropertyCaps, "under a cap of 24 A"}, options)
 }
 
 func TestOCPPSchedules(t *testing.T) {

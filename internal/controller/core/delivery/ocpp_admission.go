@@ -127,7 +127,9 @@ func (d *Depot) ControlAdmission(now unit.Instant, a *authority.Authority, limit
 			r.stations, previous = append(r.stations, o), append(previous, o.admission)
 		}
 	}
-	r.lowerLimitable()
+	if r.lowerLimitable(); d.Layout.HasLeaseOverload {
+		r.boundUnleasedIncreases()
+	}
 	r.shareAmongUntrusted()
 	r.admitTransactions()
 	for position, o := range r.stations {
@@ -220,14 +222,32 @@ func (r *admissionPass) lowerLimitable() {
 	}
 }
 
+// boundUnleasedIncreases lets a charger without trust rise only into what the rating leaves beside the others' draw. The ledger
+// would let it rise into the overload of max_overload_seconds, because it counts at its hardware maximum already.
+func (r *admissionPass) boundUnleasedIncreases() {
+	headroom := r.authority.ListUnleasedCaps()
+	r.lowerToUnleasedHeadroom(headroom, r.getDrawOrExposure)
+	for _, o := range r.stations {
+		if o.sharesCurrent() && o.isLimitable() {
+			drawAmps := o.getDrawBound(r.now)
+			addedAmps := max(min(o.getLowestHeadroom(headroom), min(o.Authority.GetGoal().TargetAmps, o.admission.maxAmps)-drawAmps), 0)
+			o.admission.maxAmps = min(o.admission.maxAmps, drawAmps+addedAmps)
+			headroom.Add(o.getConfig(), -addedAmps)
+		}
+	}
+}
+
+// getDrawOrExposure is an argument of computeHeadroom.
+func (r *admissionPass) getDrawOrExposure(index int, o *ocpp) unit.Amps {
+	if o != nil && o.sharesCurrent() {
+		return o.getDrawBound(r.now)
+	}
+	return r.authority.GetCharger(index).GetAccount().GetExposure()
+}
+
 // shareAmongUntrusted lets a charger without trust rise into what another such charger has given up.
 func (r *admissionPass) shareAmongUntrusted() {
-	headroom := r.computeHeadroom(func(index int, o *ocpp) unit.Amps {
-		if o != nil && o.sharesCurrent() {
-			return o.getDrawBound(r.now)
-		}
-		return r.authority.GetCharger(index).GetAccount().GetExposure()
-	})
+	headroom := r.computeHeadroom(r.getDrawOrExposure)
 	for _, o := range r.stations {
 		o.admission.freeAmps = 0
 		// A cap may be enforced by this charger's lost setup, and by the hardware maximum of one that only seems to follow its limits.
