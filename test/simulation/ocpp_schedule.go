@@ -125,7 +125,8 @@ func (w *world) changeOCPPModel() {
 			config.Ocpp.Trust, config.Ocpp.LeaseSeconds = string(w.drawTrust()), w.drawOCPPLease()
 		})
 		w.oracle.markSitePending(s.slot.placement.depotIndex) // The edit voids the stored sum ceilings.
-		if w.options.HasSites {                               // So it does a site's step ceilings, which the store lacks.
+		// So it does a site's step ceilings, which the store lacks.
+		if s.slot.owner.isSite() || s.slot.record.GetIsDelegated() {
 			w.oracle.allowWithdrawal(w.now)
 		}
 	}

@@ -266,7 +266,7 @@ func (o *oracle) checkSafety() {
 			}
 		}
 		// A site does not store its steps, so its successor must learn them from the chargers (D10).
-		if d.slot.record.GetStepDelayMs() > 0 || o.store.isUnconfirmed || d.slot.record.GetHasUnknownSteps() {
+		if d.slot.record.GetStepDelayMs() > 0 || o.store.isUnconfirmed || d.slot.record.GetHasUnknownSteps() && !o.forbidsSiteWithdrawals {
 			o.allowWithdrawal(o.now)
 		}
 		if state := d.observation.getState(); d.observation.mustKeepCharging && state.isPaused() {

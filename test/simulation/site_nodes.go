@@ -20,10 +20,12 @@ type siteNodes struct {
 	// centralBlockedUntil is when the chargers of each physical site can reach the central gateways again.
 	centralBlockedUntil [maxDepotCount]time.Duration
 	replacedSites       []*controller
-	// siteSilentAt is the latest time at which isSiteSilent held for any depot.
-	siteSilentAt time.Duration
 	// clockCorrectedAt is the time of the latest jump of the store's clock, or 0.
 	clockCorrectedAt time.Duration
+	// siteSilentAt is the latest time at which isSiteSilent held for each depot.
+	siteSilentAt [maxDepotCount]time.Duration
+	// forbidsSiteWithdrawals reports a withdrawal of secured after a closure (D10), which is a known fault.
+	forbidsSiteWithdrawals bool
 }
 
 // siteProcess is the part of a controller that only a site node has.
@@ -120,7 +122,10 @@ func (c *controller) observeDelegation(update *wire.DepotUpdate) {
 	}
 	if c.options.HasSites && update.Assignment.GetAreSumCeilingsOutdated() { // A closure leaves only the ceilings of each charger (D8).
 		for depotIndex := range c.site.depots {
-			c.oracle.markSitePending(depotIndex)
+			// The id of a renamed depot may be that of any physical site.
+			if id := c.site.ids[depotIndex].depot; id == update.DepotId || id != depotIDs[depotIndex] || !slices.Contains(depotIDs[:], update.DepotId) {
+				c.oracle.markSitePending(depotIndex)
+			}
 		}
 	}
 }

@@ -93,3 +93,12 @@ func TestKnownFaultOfADepartureInAnOutage(t *testing.T) {
 	fault := knownFault{Features{HasOCPP: true}, run, PropertyConvergence, "holds a vehicle's share"}
 	expectFault(t, "departure from an OCPP charger in an outage", fault, Options{HasSites: true, HasOfflineLimits: true})
 }
+
+func TestKnownFaultOfARestartBeforeASecuredCap(t *testing.T) {
+	run := func(w *world) {
+		w.forbidsSiteWithdrawals = true
+		w.runClosureBeforeSecuredCap()
+	}
+	fault := knownFault{Features{HasSecondPath: true}, run, PropertyStatus, "as not secured, although it was secured"}
+	expectFault(t, "restart of a site before a secured cap", fault, Options{HasSites: true, HasOfflineLimits: true})
+}

@@ -254,7 +254,7 @@ func (p *pauseInputs) lacksRoom() bool {
 				}
 			}
 			isUnderTotal := slices.ContainsFunc(activeRules, func(rule *wire.Rule) bool { return installed.isUnderTotal(depotIndex, rule) })
-			if isUnderTotal && p.wasSiteSilentSince(p.start) || p.mayPauseInOrder(allowed, choices, pausedIndex, isUnderTotal) {
+			if p.sharesTotalWithSilentSite(installed, activeRules, depotIndex) || p.mayPauseInOrder(allowed, choices, pausedIndex, isUnderTotal) {
 				return true
 			}
 		}

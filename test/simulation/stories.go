@@ -286,7 +286,10 @@ func (w *world) runTakeoverWithSilentChargers() {
 	}
 	for _, m := range w.meters {
 		if m.stoppedUntil = drawOne(w.scheduler, m.stoppedUntil, math.MaxInt64); m.stoppedUntil > w.now && w.options.HasLeaseOverload {
-			w.allowStops() // A silent charger then really holds what the reading had freed.
+			for _, d := range w.devices {
+				// A silent charger then really holds what the reading had freed in that depot.
+				d.observation.mustKeepCharging = d.observation.mustKeepCharging && d.slot.placement.depotIndex != m.depotIndex
+			}
 		}
 	}
 	for range 1 + w.random.IntN(2) {

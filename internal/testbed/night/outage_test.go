@@ -11,7 +11,7 @@ import (
 
 func TestOfflineLimitAndDeparturesEachDeliverMoreInAnOutage(t *testing.T) {
 	t.Parallel()
-	runOutage := func(offlinePercent int32, omitsDepartures bool) (missingKWh float64) {
+	runOutage := func(start string, offlinePercent int32, omitsDepartures bool) (missingKWh float64) {
 		n := readNight(t, "buses-tight")
 		// Steady currents need spare capacity.
 		for index := range n.Sessions {
@@ -21,16 +21,17 @@ func TestOfflineLimitAndDeparturesEachDeliverMoreInAnOutage(t *testing.T) {
 		if offlinePercent > 0 {
 			require.NoError(t, n.SetOfflinePercent(offlinePercent))
 		}
-		outageMinute, err := n.PrepareOutage("23:00")
+		outageMinute, err := n.PrepareOutage(start)
 		require.NoError(t, err)
 		controller := &night.ReconcilerController{OmitsDepartures: omitsDepartures, OutageMinute: outageMinute}
 		missingKWh = runController(t, n, controller).MissingKWh
 		assert.LessOrEqual(t, controller.CountFallbackWrites().MaxRaiseCount, 50)
 		return missingKWh
 	}
-	equalKWh := runOutage(100, true)
-	assert.Less(t, equalKWh, 0.75*runOutage(0, true))
-	assert.Less(t, runOutage(100, false), equalKWh)
+	equalKWh := runOutage("23:00", 100, true)
+	assert.Less(t, equalKWh, 0.75*runOutage("23:00", 0, true))
+	assert.Less(t, runOutage("23:00", 100, false), 0.9*equalKWh)
+	assert.Zero(t, runOutage("01:00", 100, false))
 }
 
 func TestOutageNeedsATimeOfDay(t *testing.T) {
