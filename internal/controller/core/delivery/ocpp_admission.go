@@ -127,7 +127,8 @@ func (d *Depot) ControlAdmission(now unit.Instant, a *authority.Authority, limit
 			r.stations, previous = append(r.stations, o), append(previous, o.admission)
 		}
 	}
-	if r.lowerLimitable(); d.Layout.HasLeaseOverload {
+	r.lowerLimitable()
+	if d.Layout.HasLeaseOverload {
 		r.boundUnleasedIncreases()
 	}
 	r.shareAmongUntrusted()
