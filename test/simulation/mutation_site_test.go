@@ -84,6 +84,9 @@ var siteMutations = []directedMutation{
 	{selectSiteSequence("late confirmation before a secured cap"), mutation{"D10 cap loses its steps when it starts early", []edit{
 		{siteScheduleFile, " && !r.hasStartBetween(rule, r.clock.GetPassedTime(), r.getLatestTime()) {", " {"},
 	}}},
+	{[]string{"-run", "^TestFixedCounterexamples$"}, mutation{"D10 cap that is scheduled again waits for its horizon", []edit{
+		{siteScheduleFile, "r.schedule.nextPlanAt, r.schedule.nextSharedPlanAt = unit.DistantPast, unit.DistantPast", ""},
+	}}},
 	{selectSite, mutation{"D10 cap starts without a margin for drift", []edit{
 		{siteClockFile, "return c.localAt.Sub(c.confirmedAt) / driftDivisor", "return 0"},
 	}}},

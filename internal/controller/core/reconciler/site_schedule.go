@@ -120,6 +120,8 @@ func (r *Reconciler) endLocalPhases() {
 	r.policy.Apply(p.storedRules, r.policy.ListOwnRuleIDs(func(rule *wire.Rule) bool { return !slices.Contains(r.site.offlineRuleIDs, rule.Id) }))
 	r.policy.SetWideRules(r.selection)
 	r.schedule.rules, r.schedule.calendar.Uncertainty, r.site.phases = p.storedScheduled, 0, nil
+	// A cap that the site has started may be a scheduled one again, so no grant may precede the plan that has its horizon.
+	r.schedule.nextPlanAt, r.schedule.nextSharedPlanAt = unit.DistantPast, unit.DistantPast
 	r.handleLocalRuleChange()
 }
 
