@@ -38,6 +38,7 @@ Memory over 30 minutes and a power loss with 600,000 chargers were not measured.
 
 - **That the applier waits for memory.** It has about fifteen dependent cache misses for each write, so prefetching was expected to halve its time. It gave a tenth. With 60,000 chargers a change still takes 8 µs in a real store.
 - **That the benchmark of a batch showed its cost.** It declared no schema, and so skipped the slowest step. Only a timeline of the leader's samples in `abuse` showed that step. `BenchmarkLargestDepot` now has the workload's requests.
+- **That an unreleased layout needs no migration.** The first version of the runs ignored the facts that earlier builds had stored, without an error. Both kinds of keys are now read.
 - **That fewer entries would save much.** With 13,800 entries/s on the EPYC machines, the work for each entry was 4% of the applier's time. So the entries of a commit are not joined.
 - **That huge pages would explain the slower machines.** They save 8% of the applier's time with 600,000 chargers, in two paired runs. A host whose setting is `always` gets that.
 
@@ -74,7 +75,7 @@ rules in id order would merge the shards. The eviction of keys depends on their 
 the record store's log and compactions. Without early snapshots a start would replay up to 9 s of the log, which alone takes about 5 s.
 
 **On shared cores the applier gets only its share.** In `peak --rate 50000 --server-cpus 9`, before the last three changes, the servers used 8.5 cores, of which the stores had 2.95. The leader's applier needed 0.40 cores, yet was
-92% busy by the clock, since it waited for a core like any thread. Convergence took 1.9 s, which violates P4. A quarter of a follower's time is allocation and collection, at 4 KB for each change, and no site has over 15% of that.
+92% busy by the clock, since it waited for a core like any thread. Convergence took 1.9 s, which violates P4. With those changes, and the later work on the other roles, the servers used 7.0 cores, the stores 2.2, and the applier was 28% busy. The p99s were 110 ms, and 49 ms for cuts, against a target of 50 ms. A quarter of a follower's time is allocation and collection, at 4 KB for each change, and no site has over 15% of that.
 
 **A large entry is still one step,** of 55 to 120 ms in `abuse`, where queries compete for the store's four threads. At best, a batch of 100,000 rules has 14 ms of resolution and 24 ms of audit entries on four goroutines, and 10 ms alone. An edit of a depot with 10,000 chargers has some 25 passes over them,
 of 1 to 7 ms each, and then copies the depot's rules for its owner.

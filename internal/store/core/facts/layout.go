@@ -4,10 +4,9 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"hash/fnv"
 	"math"
 	"slices"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
@@ -24,6 +23,8 @@ const (
 	blockKind = 'b'
 	// runKind has the number of the run's last fact.
 	runKind = 'r'
+	// singleFactKind has one uncompressed fact, as earlier builds stored each. These precede the runs of their stream.
+	singleFactKind = 'f'
 )
 
 const (
@@ -47,7 +48,9 @@ func buildRange(kind, streamID byte, first, last uint64) kv.Range {
 type termHash [4]byte
 
 func hashTerm(term []byte) (hash termHash) {
-	binary.BigEndian.PutUint32(hash[:], uint32(xxhash.Sum64(term)))
+	sum := fnv.New32a()
+	_, _ = sum.Write(term) // It never returns an error.
+	binary.BigEndian.PutUint32(hash[:], sum.Sum32())
 	return hash
 }
 
@@ -96,13 +99,27 @@ func (s *storedStream) findBlock(number uint64) (found *wire.FactBlock, err erro
 }
 
 // scanFacts visits the facts from first through the block that ends at blockEnd. Their data is valid only during the call.
-func (s *storedStream) scanFacts(first, blockEnd uint64, isReverse bool, visit func(Fact) bool) error {
-	keys := buildRange(runKind, s.id, first, blockEnd)
+func (s *storedStream) scanFacts(first, blockEnd uint64, isReverse bool, visit func(Fact) bool) (err error) {
+	kinds, continues := [...]byte{singleFactKind, runKind}, true
+	if isReverse {
+		slices.Reverse(kinds[:])
+	}
+	for index := 0; index < len(kinds) && continues && err == nil; index++ {
+		err = s.scanKind(kinds[index], first, blockEnd, isReverse, func(fact Fact) bool { continues = visit(fact); return continues })
+	}
+	return err
+}
+
+func (s *storedStream) scanKind(kind byte, first, blockEnd uint64, isReverse bool, visit func(Fact) bool) error {
+	keys := buildRange(kind, s.id, first, blockEnd)
 	keys.IsReverse = isReverse
 	var decodeErr error
-	err := s.records.Scan(keys, func(_, run []byte) bool {
+	err := s.records.Scan(keys, func(key, value []byte) bool {
+		if kind == singleFactKind {
+			return visit(Fact{binary.BigEndian.Uint64(key[2:]), value})
+		}
 		var facts []Fact
-		if facts, decodeErr = s.decoder.decodeRun(run); isReverse {
+		if facts, decodeErr = s.decoder.decodeRun(value); isReverse {
 			slices.Reverse(facts)
 		}
 		return decodeErr == nil && !slices.ContainsFunc(facts, func(fact Fact) bool { return fact.Number >= first && !visit(fact) })
@@ -151,7 +168,7 @@ func isFull(block *wire.FactBlock) bool {
 
 // deleteBlocks takes consecutive blocks.
 func (s *storedStream) deleteBlocks(batch *wire.RecordBatch, blocks []*wire.FactBlock) {
-	for _, kind := range []byte{runKind, blockKind} {
+	for _, kind := range []byte{singleFactKind, runKind, blockKind} {
 		keys := buildRange(kind, s.id, blocks[0].FirstNumber, blocks[len(blocks)-1].LastNumber)
 		batch.Mutations = append(batch.Mutations, &wire.RecordMutation{Key: keys.Start, EndKey: keys.End})
 	}
