@@ -4,6 +4,71 @@ A `Check-change:` trailer marks a commit that changes what a test or checker acc
 release cd1c64c, and of those without a trailer that edit a checker or replace lines of a test. Each review was by a model that wrote none of them.
 It judged by the diff whether a limit, wait, workload, seed, expected value or exemption is looser, whether the old check was wrong, and whether the new one is as strict.
 
+## The commits after 7d2601f5 up to LAST, and c4247c4c and b7d4a493
+
+This review is model-made. It read the changes of the simulation, the verifier, chaos and the outage benchmark, and every replaced line of a test outside the benchmarks.
+It ran no chaos, script or benchmark, and of the mutations only those that it added, by hand. Its own repairs (fb880574, ecf6f3a0 and efa341f3) accept less than before, and nobody has reviewed them.
+
+### Faults that it found
+
+| Fault | How | State |
+|---|---|---|
+| **A site exceeded a secured cap.** When its link returned, a cap that it had started itself became a scheduled one again, and the interval between plans held back its horizon. | Seed 500433, in 1,500 new schedules of `TestSiteSchedules` | Fixed by efa341f3, and pinned. 4,000 further schedules passed. |
+| **Chargers without trust rose into a lease overload**, to 32 A of 24 A, at each end of the increase interval. | b657b3e3 ran `TestLeaseOverloadQuirkSchedules` for safety alone. The base load filled its cap, so in most schedules no vehicle charged, and it passed without the clause that it was for. | fb880574 fixes the steady state, with a test and two mutations. The first grant after a takeover or a reconnect can still do it, which is a known fault with an expected failure. |
+
+### Looser than needed, and repaired
+
+With the narrower exemptions, 2,700 schedules with sites or a lease overload passed.
+
+| Commit | What it loosened | Repair |
+|---|---|---|
+| cfd98405 Catch every mutation of the site rules with a directed sequence | P8 accepted any pause under any total while any site was silent, also in that site's own depot. | The silent site must be another depot's, under the same total. The amounts are still not compared. |
+| a99406d4 Simulate site nodes | A closure made the caps of all depots pending. An edit of an OCPP model let `secured` be withdrawn in any schedule with sites. | The first covers the closed depot, unless one is renamed, and the second only a site's charger. |
+| a99406d4 | `secured` may be withdrawn after a closure. That is no accepted cost, and occurs in 98 of 200 directed schedules. | It is a known fault with an expected failure. |
+| f6d987a8 Plan with a meter's measured power | A stopped meter ended a story's protection in all depots. | It ends only in the meter's. The reason is sound, and the general check of P8 still runs. |
+| b657b3e3 Let OCPP chargers use a meter where an overload may last a lease | The offline schedules checked only safety, which the trailer omits. | They check everything, and 500 pass. The trailer's own exemption is sound: it covers only a rating, and bounds the time, the size and what outlasts the leases. |
+| 1bdc49f4 Give vehicles steady currents in their taper and before an outage | The planner's outage test moved from 01:00 to 23:00, and from half the missing energy to any less. The trailer omits this. | The move hid nothing: from 01:00 both sides now miss 0 kWh. The test requires that, and 90% at 23:00, where it has 83%. |
+
+### Accepted, with a reservation
+
+| Commit | What it loosens | Verdict |
+|---|---|---|
+| e71bbc3b Keep a late answer from pausing a vehicle in the test of a restored meter | The reading leaves 22 A instead of 18 A, and the test checks the sum instead of three limits. | The old test was wrong. Its steps gave 6, 6 and 6 A in three runs with prompt chargers, and paused a neighbour, as in CI, in both runs with one answer late by 80 or 150 ms. P8 allows that for a rating. No test on real processes now cuts to exactly the minimums there. |
+| 1bdc49f4 | The references take steady currents and ceilings from the plan, in every depot of a schedule with offline limits. | The planner's property test forbids a ceiling without an offline limit or at a site, and one that pauses. The two deleted tests were of the removed objective. |
+| a99406d4 | `secured` may be withdrawn after 2 s without a confirmation. Convergence may take two more waits at a wrong gateway, which the trailer omits. | Both concern only schedules with sites. No schedule of 3,000 needed the first, so it may be removable. |
+| cfd98405 | An offline arrival has no deadline while any station's stop is unanswered. An overdraw at a site ends `secured` before the store knows. | The first is a pinned known fault, but wider than it. The second is the accepted cost of a charger that ignores its limits. |
+| ef452427 Let the simulation know that an offline site misses a clock correction | A cap with an end is unchecked from its start on. | An accepted cost, but it needs only the time near that end. |
+| 0b8a7e29 and 7a05ca10 | `bench offline --sites` waits 85 s instead of 25 s at its end, and counts no OCPP stop within 15 s of an arrival. b10627c5 keeps arrivals 30 s from departures. | Each wait was added after a failure. They add up documented timers, but cover a vehicle that is assumed for 20 s after the link returns. The known fault and `sites.md` now say that, and the latter has the wait of 41 s that the workload avoids. |
+| 7a05ca10 | `fallback_raises` skips sites. | Sound, since the budget is of another kind of fallback. Nothing bounds how often a site's charger writes its own. |
+| 0c5bbb68 Date the end of a site's cuts sooner | The first and last second of a site's exceeded interval are not compared. | It follows from the site's dates. An excess under 2 s is so not compared at all. |
+| 58292e42 Test site nodes under faults | For P8, offline limits are caps from 9 s into any fault. After a majority's loss, a site's OCPP chargers are unchecked. | Right for a fault that cuts the uplink, and wider for the others. |
+| 702b2b0d Refuse exports beyond a circuit's generation | A script declares its export. A slow meter gets its period to converge. | Sound, and a test requires the refusal. |
+
+These loosen nothing:
+
+- **Require more:** c4247c4c, b7d4a493, 531e729e, 211a9105, d8683f62 and b61fa00c.
+- **Move or replace a test with its code:** the api's shedding, the datagrams to unreachable chargers, the order of a takeover and the compression. 067a8890 replaces the test of a saturated receiver by those of the scheduler.
+- **Wait for a page's field:** e053406b.
+- The other commits without a trailer adapt fixtures and mutations, or add cases. No mutation was removed, and no seed has left `test/simulation/testdata`.
+
+### Promises and limits since e053406b
+
+| Change | Verdict |
+|---|---|
+| With `meter_period_seconds` or `max_overload_seconds`, a cut may come that much later. | Within the accepted cost, which bounds the overload's size until the cut. Both are off by default. |
+| Very large bodies of safety writes wait for each other for up to 8 s. | It narrows P6, and is now a known fault. |
+| `sites.md` lists as accepted costs that a restart offline loses energy and events, and that an offline site has no readings. | Neither is one. Both are now known faults, without a test. |
+| Bulk requests, lists and waiting requests have limits. | The client gets an error. |
+
+### Single sign-on
+
+The code was read against `sign-on.md`, the source of its library and the reviewer's knowledge of OpenID Connect Core. Issuer, audience, expiry, algorithms and nonce now have tests against a mock provider.
+`state`, PKCE, the redirects and the mapping of groups were right by reading. 53387a48 fixes three faults, each of which first failed its test:
+another client's ID token was accepted if this client was among its audiences, discovered endpoints needed no TLS, and unavailable keys gave 401 instead of 502.
+
+Two points remain. A posted ID token has no nonce to check, so it signs on until it expires. And the store compares only the role of a person's second group, so a
+sign-on that races with the replacement of that group's token can get its former depots.
+
 ## The commits after d0925c94 up to 7d2601f5
 
 This review is model-made. It read the changes of the checkers, mutations, scripts and seed lists, and every replaced line of a test. Of the 23 commits with a trailer, none hides an exceeded cap
