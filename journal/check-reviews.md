@@ -4,7 +4,7 @@ A `Check-change:` trailer marks a commit that changes what a test or checker acc
 release cd1c64c, and of those without a trailer that edit a checker or replace lines of a test. Each review was by a model that wrote none of them.
 It judged by the diff whether a limit, wait, workload, seed, expected value or exemption is looser, whether the old check was wrong, and whether the new one is as strict.
 
-## The commits after 7d2601f5 up to LAST, and c4247c4c and b7d4a493
+## The commits after 7d2601f5 up to 3bca2ea9, and c4247c4c and b7d4a493
 
 This review is model-made. It read the changes of the simulation, the verifier, chaos and the outage benchmark, and every replaced line of a test outside the benchmarks.
 It ran no chaos, script or benchmark, and of the mutations only those that it added, by hand. Its own repairs (fb880574, ecf6f3a0 and efa341f3) accept less than before, and nobody has reviewed them.
@@ -39,6 +39,7 @@ With the narrower exemptions, 2,700 schedules with sites or a lease overload pas
 | cfd98405 | An offline arrival has no deadline while any station's stop is unanswered. An overdraw at a site ends `secured` before the store knows. | The first is a pinned known fault, but wider than it. The second is the accepted cost of a charger that ignores its limits. |
 | ef452427 Let the simulation know that an offline site misses a clock correction | A cap with an end is unchecked from its start on. | An accepted cost, but it needs only the time near that end. |
 | 0b8a7e29 and 7a05ca10 | `bench offline --sites` waits 85 s instead of 25 s at its end, and counts no OCPP stop within 15 s of an arrival. b10627c5 keeps arrivals 30 s from departures. | Each wait was added after a failure. They add up documented timers, but cover a vehicle that is assumed for 20 s after the link returns. The known fault and `sites.md` now say that, and the latter has the wait of 41 s that the workload avoids. |
+| b10627c5 and 5b70317d, without a trailer | Stops and waits miss no target under a limit without room for all minimums. Utilization is of what the present vehicles could draw, instead of their current before the outage. | Sound: the old divisor counted vehicles that had left, and the verifier still checks P8 there. The waits of those rows have no bound. |
 | 7a05ca10 | `fallback_raises` skips sites. | Sound, since the budget is of another kind of fallback. Nothing bounds how often a site's charger writes its own. |
 | 0c5bbb68 Date the end of a site's cuts sooner | The first and last second of a site's exceeded interval are not compared. | It follows from the site's dates. An excess under 2 s is so not compared at all. |
 | 58292e42 Test site nodes under faults | For P8, offline limits are caps from 9 s into any fault. After a majority's loss, a site's OCPP chargers are unchecked. | Right for a fault that cuts the uplink, and wider for the others. |
@@ -58,6 +59,7 @@ These loosen nothing:
 | With `meter_period_seconds` or `max_overload_seconds`, a cut may come that much later. | Within the accepted cost, which bounds the overload's size until the cut. Both are off by default. |
 | Very large bodies of safety writes wait for each other for up to 8 s. | It narrows P6, and is now a known fault. |
 | `sites.md` lists as accepted costs that a restart offline loses energy and events, and that an offline site has no readings. | Neither is one. Both are now known faults, without a test. |
+| Under "Faults that are not traced", three seeds with sites leave a total exceeded beside a charger that ignores its limits or is uncontrolled. In one it reads `enforced`. | They are listed, but have no directed test. Neither has the OCPP lease that ends at an offline site. |
 | Bulk requests, lists and waiting requests have limits. | The client gets an error. |
 
 ### Single sign-on
