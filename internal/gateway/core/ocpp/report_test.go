@@ -149,6 +149,23 @@ func TestSessionsFromATimeOfflineAreAllReported(t *testing.T) {
 	})
 }
 
+func TestQueuedDepartureSeparatesSessionsWithOneTag(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
+		h := newReportingHarness(t, version)
+		transaction := h.startTransaction(h.now, "SHARED", 0)
+		h.now = h.now.Add(time.Hour)
+		h.connect()
+		transaction.end(h.now.Add(-20*time.Second), "Local", 10_000)
+		h.receive(`[2,"status","StatusNotification",{"evseId":1,"connectorId":1,"status":"Available","connectorStatus":"Available","timestamp":%q}]`,
+			codec.FormatTime(h.now.Add(-15*time.Second)))
+		h.startTransaction(h.now.Add(-time.Second), "SHARED", 10_000) // It is too recent to count as queued.
+		h.sendGrant(20, 20)
+		require.Len(t, h.getConnector().EndedSessions, 1)
+		assert.EqualValues(t, 10_000, h.getConnector().EndedSessions[0].EnergyWh)
+		assert.Zero(t, h.getConnector().Session.EnergyWh)
+	})
+}
+
 func TestSessionOutlastsATransactionThatAPauseHasEnded(t *testing.T) {
 	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		h := newHarness(t, version, withQuirks(ocppcharger.EndsAtZero))

@@ -143,6 +143,12 @@ func (r *record) isOverdue() bool {
 	return r.session.GetEndedAt() != 0
 }
 
+// hasDepartedBetweenTransactions reports whether departedAt separates the ended transaction from one that starts at nextStart.
+func (r *record) hasDepartedBetweenTransactions(departedAt, nextStart time.Time) bool {
+	t := &r.transaction
+	return !r.isRunning() && !t.isInterrupted && departedAt.Sub(t.startedAt) > maxClockError && departedAt.Before(nextStart)
+}
+
 // HandleEvent takes the events in the order of their messages. It reports whether event has something that no later sample
 // repeats, so that only the handover can keep it. A repeated event changes nothing.
 func (l *Log) HandleEvent(now time.Time, event Event) (needsStorage bool) {
@@ -188,6 +194,10 @@ func (l *Log) applyEvent(now time.Time, event Event) (isOrigin bool) {
 	isOfOther := event.IsIDExact && event.TransactionID != "" && event.TransactionID != r.transaction.id
 	switch {
 	case event.Kind == EventStart:
+		// Step closes no session while the charger's queue drains, so a departure from that queue takes effect here.
+		if departedAt := l.station.GetConnector(id).GetDepartureTime(); r.hasDepartedBetweenTransactions(departedAt, event.OccurredAt) {
+			r.closeSession(now, departedAt)
+		}
 		l.starting = r
 		r.startTransaction(now, &event)
 	case event.Kind == EventNeeds && (r.session == nil || r.isOverdue()):
