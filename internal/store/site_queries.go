@@ -86,6 +86,11 @@ func (l *siteLink) sendQueries(transport rpc.Store_ServeSiteServer) error {
 	}
 }
 
+// hasDepot reports whether l, which may be nil, is open and has recently reported a summary. It needs siteTable.mutex.
+func (l *siteLink) hasDepot(now time.Time) bool {
+	return l != nil && l.ctx.Err() == nil && l.report.GetSummary() != nil && now.Sub(l.reportedAt) < wire.SiteSilenceTimeout
+}
+
 func (t *siteTable) handleMessage(link *siteLink, message *wire.SiteMessage, now time.Time) error {
 	if summary := message.Report.GetSummary(); summary != nil && summary.DepotId != link.peer.DepotID {
 		return denyOtherDepot(link.peer, summary.DepotId)
@@ -99,7 +104,10 @@ func (t *siteTable) handleMessage(link *siteLink, message *wire.SiteMessage, now
 		if t.links == nil {
 			t.links = map[string]*siteLink{}
 		}
-		link.report, link.reportedAt, t.links[link.peer.Name] = message.Report, now, link
+		// A spare process has the name of the depot's owner, and must not take its queries.
+		if link.report, link.reportedAt = message.Report, now; link.hasDepot(now) || !t.links[link.peer.Name].hasDepot(now) {
+			t.links[link.peer.Name] = link
+		}
 	}
 	if waiter := link.waiters[message.Answer.GetNumber()]; waiter != nil {
 		delete(link.waiters, message.Answer.Number)
