@@ -338,3 +338,38 @@ and stores, moves of OCPP chargers, apply delays, daily windows, watts, and the 
 | The 1 s allowance in `test/simulation/history.go` | Weaker, but only in schedules that freeze a controller's clock, where it extends every excess and gap. 10,000 schedules also pass without it. |
 | 3d0234c, a cut is timed from the fence | Yes for prompt chargers. It would excuse a late fence to a slow one, for one apply delay. |
 | 7dbe37a, slow OCPP chargers | Yes for native ones. OCPP stations with 30 s leases get 5 s of delay instead of 14 s, which no lease of 30 s can survive. |
+
+## The check of site nodes and the event loops
+
+A model that wrote none of the product listed the promises of the manual, and checked them with three scripts in `test/cases/scripts`. They use only public interfaces,
+and ran on loopback on a shared machine, at load averages of 70 to 130. Each script also requires its checks to fail on a record with a planted error.
+
+| Script | Promises | Faults |
+|---|---|---|
+| `sites-faults-against-charger-samples` | Ratings, enforced and scheduled caps, the offline limits one lease into an outage, current for arrivals, the depot's condition, native chargers' energy | 14 depots of 8 native and 4 OCPP chargers, each with its own: cut, one-way and flapping uplinks, a pause, crashes and SIGTERM online and offline, removing and adding `site_node`, spare processes. With `stores`, also 42 s without a majority |
+| `ocpp-queued-transactions-through-faults` | Each OCPP session is listed once, with its exact energy | 48 chargers of its own on both versions, which queue and repeat messages, while sites, gateways, controllers and stores die |
+| `api-acknowledged-writes-through-kills` | Each acknowledged write reads back and is audited once. `If-Match` and keys hold across single and bulk requests | 18 writers with single, split, pipelined, chunked and bulk requests, 30 kills and pauses, and optionally an upgrade |
+
+No run exceeded a rating, an enforced cap or an offline limit, lost an acknowledged rule, or doubled energy. The scripts found these:
+
+| Finding | Outcome |
+|---|---|
+| A spare site that connected during an outage kept the store's session from the depot's owner, so no cap reached the depot after the link had returned | Fixed |
+| While a spare ran, a healthy depot read `no_owner` | Fixed |
+| After `site_node` was removed, the running site kept its chargers from the central gateways, and they fell to their fallbacks | Fixed |
+| The audit entries of a data directory from e053406b were missing | Fixed |
+| While an OCPP charger's queue drained, sessions with the same tag or none were merged across a departure | Fixed. One merge in 428 sessions remains, and is not traced |
+| A native connector's first session is missing from the depot's energy if it is never reported | A known fault |
+
+Uncommitted scripts compared the event loops with e053406b. The api gave the same status, headers and body in 176 cases of paths, headers, bodies and framing.
+In 48 cases of WebSocket framing, the gateway differed only in how it closes, and now answers a malformed close frame of one byte with 1000 instead of 1002.
+`ocpp-rpc`, as charger and as CSMS, exchanged messages of up to 900 kB, compressed, fragmented between pings, and with either side not reading for a while.
+
+The first runs failed for three reasons of their own, and the scripts were corrected:
+
+- Sessions of 30 kWh in 20 s. The store rightly takes such a register for another meter's.
+- The simulated OCPP charger queues no transactions, so it cannot show whether an outage loses energy. That is why the second script has its own chargers.
+- Those chargers ignore their limits. One that ends a transaction at 0 A passes for paused, and its next session continues the last. They now have a fallback of 6 A.
+
+**Not checked:** the new meter kinds, paced moves of depots, totals, plans and restores at a site, a stolen site, wrong clocks, a CSMS under faults, TLS on the api's loop, the limit of 4 MiB
+of unsent output, and more than 170 chargers. The samples show limits in force about every 30 ms, so they miss a shorter excess, and a grant that was sent but never applied.
