@@ -103,6 +103,7 @@ then; [docs/](../docs) describes it as it is.
 - [A controller's CPU and memory for each charger](controller-density.md)
 - [Taking over 150,000 chargers](takeover-at-scale.md)
 - [Where the time goes](time-accounting.md)
+- [The figures after the work on density](density-figures.md)
 - [Memory and disk over 30 minutes](soak.md)
 - [What the bug fixes since cd1c64c cost in speed](cost-of-fixes.md)
 - [What the redesigns since 935a1abd cost in speed](cost-of-redesigns.md)
