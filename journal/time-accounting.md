@@ -38,3 +38,7 @@ The servers are those of e053406b. Both runs on 16 machines were verified whole,
 The collapse hides the p99 of the second run, and that machine's generator sent nothing. So only its medians count.
 
 So the order of work is: the collapse; the applier, where a single goroutine is busy and all others wait; the edge, where whole machines are busy; and the return of a controller.
+
+## After it
+
+The next question for the same 16 machines: is the load sustained now, does a takeover fit in a second, and which stage is the slowest?
