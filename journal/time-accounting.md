@@ -42,3 +42,41 @@ So the order of work is: the collapse; the applier, where a single goroutine is 
 ## After it
 
 The next question for the same 16 machines: is the load sustained now, does a takeover fit in a second, and which stage is the slowest?
+
+The servers are those of 19781b80, with the changes to the [gateway](gateway-density.md), the [api](write-path.md), the [store](store-density.md) and the [controller](controller-density.md).
+This is one run of 80 s (seed 301105), with 1,500 connections for each generator, on **other machines than above**, so a difference is not all due to the code. It was verified whole.
+No cap was exceeded, no acknowledged write lost and no lease expired. **It does not count as a benchmark:** 43,465 operator writes got 429, none in the first 30 s, and the p99 outside the faults was 1.3 s, which violates P4.
+
+| Phase | Limit | Half; 90%; last. For changes: typical; slowest 1% | Where the time went | Why the last were last |
+|---|---|---|---|---|
+| Topology | Not computed | 15 s | The command itself computed for 16 s, on several cores | One process |
+| Connecting | 6.2 s | 25.6; 34.9; 42.5 s | Edge machines: 56% in user code, 33% in the kernel, 5% idle, 6% steal | The last machine was the slowest: under load its gateways needed 1.6 cores, and the others' 1.2 to 1.4. The one before it lost 2.1 cores to steal |
+| A change at 50,000/s | 8.4 ms; 12 cores | 61 ms; 1.8 s. Before the first fault, the median second had a p99 of 159 ms, and the worst 566. 30 cores, 37 KiB a charger (59 before) | Typical: send 0.6, decide 37, release 18, deliver 6 ms. A proposal took 11 ms, and a log write 2.1 | The slowest 1% are of the takeover below: send 673, decide 999, release 134, deliver 9 ms. One controller's machine lost 4.5 of its 8 cores to steal throughout |
+| The leader | | | 2.9 cores: computing 70%, sending 10%, collector 8%, scheduler 7%, disk 5%. It wrote 83 MB/s and sent 39 MB/s. Its machine was 33% idle | Its applier was **68% busy**, against a target of 40% |
+| A controller | | | 1.7 to 2.0 cores: computing 72%, sending 12%, scheduler 10%, collector 5%. Three of the four machines were over half idle | Steal on the fourth |
+| An edge machine | | | 37% idle, 7% steal. A gateway: sending 38%, computing 38%, scheduler 21%. An api node: sending 43%, computing 40%, scheduler 12% | Simulators use more CPU than the gateways beside them |
+| A safety cut | 6.4 ms | 28 ms; p99 390 ms | | The takeover |
+| One controller frozen for 5 s | 0.3 s | p99 of each second: 1.5, 2.0, **2.2**, 1.8, 1.3 s. Cuts: at most 773 ms | The three others lost 2.9 to 4.5 cores each to steal in these 20 s | Slower machines. The return took 18 s, with a worst second of 2.0 s and cuts of 914 ms |
+| The leader frozen for 5 s | 0.3 s | 1.1 s, then 0.6 and 0.2. Cuts: 586 ms | | Waiting for the election |
+
+### The other runs
+
+All were verified whole, and none exceeded a cap, lost an acknowledged write or expired a lease.
+
+| Seed, build | Load | Result |
+|---|---|---|
+| 301103, cfd98405 | 50,000/s, default connections | **Not sustained.** All three stores lost 1.6 cores to steal, and the applier was 98% busy at 40,000 writes/s. The p99 was 6.9 s, and 1.66 million writes got 409. Connecting took 40.8; 44.6; 45.6 s |
+| 301104, cfd98405, the same machines | 25,000/s, 1,000 connections | Valid. Typical 46 ms, and a p99 of 626 ms outside the faults. The worst second of a frozen controller and its return had 1.3 s, and of a frozen leader 0.8 s. One edge machine lost 3.9 cores to steal for 30 s, and **did not collapse** |
+| 301105, 19781b80 without the spacing of ceiling writes, on the machines of the table | 50,000/s for 40 s, no fault | Typical 49 ms, a p99 of 750 ms, and 214 ms in the median second; 142 writes got 429. Without the spacing, the controllers made 4,200 proposals/s instead of 790, and the applier was 70% busy instead of 68%. Steal differed, so one pair shows neither a gain nor a loss in latency |
+
+**Wrong guesses.** We read the 409s as a fault of the store's key window. The generator had dated each call when it encoded it, up to 12 s before its first send. We also took the cost of each log entry for
+the applier's main cost, since it was 70% busy at 25,000/s. The profile gave entries 4%, and the rest to cache misses.
+
+## What stands in the way
+
+The typical change takes seven times its limit, and the servers use 2.5 times their limit of CPU.
+
+- **The applier.** It needs 14 µs for a change on these machines, so a leader with 1.6 cores of steal cannot keep up. Only a [partition](store-density.md) of rules and idempotency keys would reach 40%.
+- **Slow machines set the tail.** A controller that had lost half of its cores to steal still answered in time, and kept as much work as the others. So did a leader without 1.6 of its cores.
+- **Decide is 37 ms, of which a proposal explains 11.** We did not divide the rest among the api's batches, the tunnel and the controller's rounds.
+- **Connecting** is four times its limit, with the simulators' start included. We did not profile it.
