@@ -36,7 +36,10 @@ then; [docs/](../docs) describes it as it is.
 - [Allocation: the whole depot, or only what a change affects](allocation.md)
 - [Fallbacks that follow the vehicles](offline-fallbacks.md)
 - [A site node: the process, its uplink and its key](site-node.md)
+- [A site's spool of unsent records](site-spool.md)
+- [Vehicles behind an OCPP charger's blocked queue](blocked-ocpp-queues.md)
 - [The rules that let a site node grant without the store](site-rules.md)
+- [A takeover from a site node that may still run](site-takeover.md)
 - [Charging to a departure time](charge-planning.md)
 - [Steady currents for tapers and outages](steady-currents.md)
 - [Storing departures and tags, and replacing a roster](departures.md)
@@ -51,7 +54,7 @@ then; [docs/](../docs) describes it as it is.
 - [Versions and state checksums](versions-and-checksums.md)
 - [A store proves its state before it serves](state-proof.md)
 - [Starting all stores in a second](store-start.md)
-- [The store at ten times the load](store-density.md)
+- [The store at ten times the load](store-density.md), and [a second pass](store-costs.md)
 - [One monotonic store clock](store-clock.md)
 - [Keeping the audit trail](audit-trail.md)
 - [A record of when caps held](cap-history.md)
@@ -94,6 +97,7 @@ then; [docs/](../docs) describes it as it is.
 - [Gateway I/O: an event loop instead of a goroutine for each connection](gateway-io.md)
 - [More chargers for each gateway](gateway-density.md)
 - [A gateway's overload must end with its cause](gateway-overload.md)
+- [An OCPP charger's state is never in the cache](cache-misses.md)
 - [TLS resumption across gateways, and handshake admission](tls-resumption.md)
 - [Decoding and serving REST requests](rest-api.md)
 - [The write path of an api node](write-path.md)
@@ -102,8 +106,10 @@ then; [docs/](../docs) describes it as it is.
 - [Ten times the fleet](scale-out.md)
 - [A controller's CPU and memory for each charger](controller-density.md)
 - [Taking over 150,000 chargers](takeover-at-scale.md)
+- [A controller on a slower machine](slow-controllers.md)
 - [Where the time goes](time-accounting.md)
 - [The figures after the work on density](density-figures.md)
+- [The figures of the release with format version 5](release-figures.md)
 - [Memory and disk over 30 minutes](soak.md)
 - [What the bug fixes since cd1c64c cost in speed](cost-of-fixes.md)
 - [What the redesigns since 935a1abd cost in speed](cost-of-redesigns.md)
@@ -120,10 +126,12 @@ then; [docs/](../docs) describes it as it is.
 - [Simulation](simulation.md)
 - [Tests that survive a redesign](test-redesign.md)
 - [Data of earlier releases as a test](released-data.md)
+- [Upgrading a running v0.4.0 cluster](upgrade-check.md)
 - [The duration of CI](ci-duration.md)
 - [The verifier](verifier.md)
 - [Injecting faults into real processes](chaos.md)
 - [The independent check](independent-check.md)
+- [One recorded check of all features together](recorded-check.md)
 - [Reviews of changes to tests and checkers](check-reviews.md)
 - [Assumptions about libraries, and the caveats in the docs](library-assumptions.md)
 - [Weak tests, and the mixed fault runs on one machine](weak-tests.md)
@@ -132,4 +140,5 @@ then; [docs/](../docs) describes it as it is.
 ## Bugs
 
 - [Why the fixes stopped converging](fix-convergence.md)
-- [The 386 bug entries up to v0.4.0, by area](bugs/README.md)
+- [The rare violations of a sweep, by cause](sweep-causes.md)
+- [The bug entries, by area](bugs/README.md)

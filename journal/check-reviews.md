@@ -4,6 +4,112 @@ A `Check-change:` trailer marks a commit that changes what a test or checker acc
 release cd1c64c, and of those without a trailer that edit a checker or replace lines of a test. Each review was by a model that wrote none of them.
 It judged by the diff whether a limit, wait, workload, seed, expected value or exemption is looser, whether the old check was wrong, and whether the new one is as strict.
 
+## The commits after 00621583 up to d9cfe9ab, and the previous review's repairs
+
+This review is model-made. It read each change of a check, and every exemption of the recorded check. It ran the checker and its planted errors on the stored record, and the unit tests of energy and events.
+The new tests of b2c27212 and 26762204 fail with those fixes taken out. It made no new record, and ran no sweep, mutation or script.
+Nobody has reviewed its own repairs: c4bfd944, 34045260 and d9cfe9ab.
+
+### The exemptions of the recorded check
+
+The last runs passed only after four of these had been added or widened. [Its page](../docs/recorded-check.md#exemptions) now says which other errors each would hide.
+
+| Commit | Exemption | Verdict | Action |
+|---|---|---|---|
+| 226c20a1 | A gateway fails within 7.5 s of another's repair | **A fault of P7 that was not listed.** The first gateway is healthy again, so only one is down. The row that it cited was about two that fail together, and named no stop. The exemption also covers all of the second fault, and an expiry. | It has its own row and an expected failure. The width stays, since no record of such a run was kept. |
+| 1a645455 | A duplicate whose reply did not reach the outbox | **A fault.** The accepted cost is a reply that is lost, and this gateway had it. The previous review accepted it because the outbox cannot tell the two apart. That explains why it is hard to fix, and does not make it an exception. | It has a row, without a directed test. `billing.md` links to it. |
+| 1a645455 | A native session that its charger never reported | **A fault.** It is no accepted cost, and no defect of firmware: the protocol asks for only one ended session, although the owner takes 7. The stored record loses or shortens 15 of 453 sessions so. | It has a row, without a directed test. |
+| 1a645455 | A duplicate after the end of a CSMS connection | An accepted cost, but it did not require the mark that `billing.md` promises. | It does now. All 35 in the stored record have it, and a planted error removes them. |
+| 226c20a1, 087a35e6 and b6e67fa0 | A site's upload just before a restore | An accepted cost: those are writes after the archive. But one second can then hold a whole outage, which `backup.md` did not say. The checker does not see the upload, and accepts 5 s instead of 1 s. | `backup.md` says it. A repeated plug event now also needs the restore's `gap` before it. The width for sessions stays. |
+| 087a35e6 | A probe overtakes a failing message | A fault, listed with an expected failure. The exemption needs only one error, where the product needs seven, or three missing replies. | `billing.md` no longer promises the order without it. |
+| b6e67fa0 | A `gap` of one depot within 15 s of a fault | A listed fault. **Much wider than its reason:** it needs no change of the owner, and covers about 70% of the stored record. It excuses no missing event. | A planted error shows that it fails outside those times. The width stays. |
+
+### The other changes
+
+| Commit | What it changes | Verdict |
+|---|---|---|
+| cdc136f1 | `TestNewOwnerRepeatsNoEvent` repeats an applied report instead of a new one. | Sound. The old input asserted the silent loss, and a new test has it. The expected failure of the energy must now pass. The random test starts each session at 0 Wh and reports each end, so it lacks the ambiguous cases. |
+| cdc136f1 | `events.md` promised order only for one charger, rule or vehicle, instead of a depot. The trailer omits this. | **A narrowed promise.** The page promises a depot's order again, and the known fault has the reordering. No check compares the order within a depot. |
+| 16627049, without a trailer | One in eight of a site's chargers lists no steps, instead of one in four. | Accepted: a takeover needs most chargers to list them, and central depots keep their share. The offline limit is checked in more cases. The stored record has no takeover, so CI does not run that clause. |
+| 5cdc604b, without a trailer | The test store dates its commands by the test's clock. | Sound. The product now compares those dates. |
+| e025be6b | The depots get 600 A instead of 400 A for 12 OCPP chargers instead of 8. | Sound. Neither rating binds, and all else accepts less. |
+| 180b5739 | The setup makes each simulated charger show its register. | It was added after a failure, but starts no session and changes no check. The 15 Wh that it avoids are the fault of unreported sessions above. |
+| 788affae | It narrows two exemptions of the takeover schedules. | Sound. It left the package comment outdated, which is corrected. |
+| a8fd9447 | Eleven seeds must be safe. | Sound, but they are checked for safety alone. |
+| f9ad2268 | The allowance for a silent site applies to every recent set of rules. | Sound. The cache of tried sets omitted the totals, so the verdict depended on their order. The allowance still compares no amounts, so it accepts any pause under a total that is shared with a silent site. |
+| 26762204, without a trailer | Seed 417700140, which once exceeded a cap, left the fixed seeds. | **Lost coverage.** It was in no other list. It passes, and d9cfe9ab runs it again. |
+| 3ed292cc and f24cc10e | The untraced seeds of sites are assigned to known faults, of which three are new and four are widened. | They loosen no check, and the seeds must still be safe. The review did not trace them again. 410207715 passes without a known fix, and is listed so. |
+| bbbb05e1, 8b66b059, 780b6cf3, b2c27212 and 27af5916 | They add schedules, tests, fixed seeds, an expected failure and a mutation. | They loosen nothing. |
+
+`simulator.md` now states two gaps: the oracle withdraws `secured` at every restore, so no sweep could find the bug of 1bb94bbf, and P8 is checked only in part after a takeover from a site.
+
+### The product
+
+It read cdc136f1, 5cdc604b, 3a0ee3c5, 780b6cf3, b2c27212, 27af5916 and 26762204 for lost or doubled data, exceeded caps and nondeterminism, and found no new case beyond these remarks. It reproduced none of them.
+
+- An energy report whose epoch is over 64 owners old is applied again if it is repeated, which adds its base loads twice. Its sessions are not doubled.
+- The store now keeps a key for the normal state of each connector, and does not delete it with the charger.
+- The minute before a probe compares the store's date with the gateway's wall clock. A gateway that is behind probes later by that error, and one that is ahead can probe after seven errors, as before.
+
+It suspected that b2c27212 brings back the wait of 69eb51bb for a charger with a fallback. That commit's test also passes with a fallback of 12 A.
+26762204 changes only when a renewal is due, and each grant is still checked against the offline limit.
+
+## The commits after 3bca2ea9 up to 00621583, and the previous review's repairs
+
+This review is model-made. It read every change of the simulation, the simulated chargers, chaos and the case scripts, each replaced line of an end-to-end test, and the checks of the recorded check but not its recorder.
+It ran the three scripts of a01b5e7a and the takeover schedules, and no mutation, chaos run or benchmark. Nobody has reviewed its own repairs.
+
+### Faults that it found
+
+| Fault | How | State |
+|---|---|---|
+| **One report could block a site's spool.** After a backward correction of the store's clock, a report from before it was deferred for the length of the correction, and all later energy and events with it. Since 10cc5125, no restart cleared it. | By reading | Fixed by e35d5540, with a test that failed before |
+
+It read these changes of the product for lost data, exceeded caps, races and nondeterminism, and found nothing else: the store's history jobs, slabs and key filters, the takeover from a site,
+the idle registers, the frame limit and prefetching, the controllers' shares, and the safety fixes.
+
+### Looser than needed, and repaired
+
+| Commit | What it loosened | Repair |
+|---|---|---|
+| a01b5e7a Check sites, queued OCPP transactions and writes through faults from outside | The check of sites began and ended with a session at each charger. That avoided two faults of the energy records, and stayed when they were fixed. A shared tag needed a flag that no list gave. A thread that raised could leave a script passing without its faults. | All three are gone, and the scripts pass. Without the first session, one run lacked 15 Wh: a simulated charger shows no register before its first vehicle id. The setup now gives it one without a session. |
+| f816810f Simulate takeovers from site nodes that still run | P8 was unchecked throughout a takeover. A deposed site's raises were unchecked if any depot had a meter. | P8 applies unless a charger is held for the site or an offline limit binds, and the second needs a meter in that depot. 9,000 schedules passed. |
+| 1d44caea, 47fc432f and 48fbda97 | They list twelve seeds that no test ran. | 4cc880dc fixes one. The others must now be safe, and still have no directed test. |
+
+### Accepted, with a reservation
+
+| Commit | What it loosens | Verdict |
+|---|---|---|
+| f816810f | In a takeover, `secured` may be withdrawn, and a total's share counts as a silent site's. | The first is a listed fault. The second lasts for the whole takeover, although its reason ends once no charger is held. |
+| 1bb94bbf Keep a secured cap through a restore, without a trailer | Restored records now have unknown steps, so the oracle lets `secured` be withdrawn until their chargers have answered, and no longer only until the confirmation. | It is a listed fault. Only two sequences check a secured cap through a restore. |
+| 80cf09e6 Model an assumed OCPP vehicle as the last in its priority | A real vehicle behind an unanswered stop may come last too. | Sound, since the gateway cannot tell. A vacant charger may no longer displace anyone. Random schedules still accept an unused share with OCPP 2.0.1; only the directed test of f9fb251f forbids it. |
+| f2f2fa07 Keep a silent connection open until another replaces it, without a trailer | Simulated native chargers resume a silent connection. | The protocol recommends that, and the reference has it. **The recovery of a starved gateway so holds only for such firmware**, as its journal entry says. The deterministic simulation resumes no connection. |
+| 89383bee Build the end-to-end nodes without the race detector on few cores | Below 8 cores, no test looks for races in whole nodes. | No limit changes, and the detector's cost is not the product's. A larger machine must still run them. |
+| a65ed177, and 5dc4eb40 without a trailer | Each makes one mutation remove two clauses. | The clauses mask each other, so no check is lost. The first clause of each has no mutation of its own. |
+| a01b5e7a | A stop of up to 4 s passes at any time. | Its reason covers only the time after a new safety cap. |
+| 1a645455 Check all features together against a record of their clients | A duplicate is excused if it was its connection's last call, or if a restore lies between the two. | Wider than the reasons: the first does not require the outbox's mark, and the second covers deliveries from long before the archive's end. Its firmware cannot be taken over from a site. |
+
+These are sound:
+
+| Commit | Why |
+|---|---|
+| 5d648c45 | A device discards a grant of an epoch that it has left, and the oracle forgets that epoch at a reboot. |
+| 10db01c9 | The two checks contradicted each other. The new bound by the rating is that of S17. |
+| f9fb251f | The expected failure keeps OCPP 1.6, and the same sequence must pass with 2.0.1. A test also has firmware that always says `Available`. |
+| f9fc3815, without a trailer | A charger processes the end of its lease, at its true time, before it reads. So it hides no expiry, only a silence that the starved simulator had caused. |
+| d35bb377, without a trailer | The two tests are about the dashboard's messages, and the history says that it has no report yet. |
+| fb880574, ecf6f3a0, efa341f3, d5414248, 302183c6, 1ba7ec39 and aaa891f1 | They require more, or make a fault take effect before the test goes on. |
+
+No mutation was removed, and no seed has left `test/simulation/testdata`.
+
+### Promises and limits since b90c7a6e
+
+| Change | Verdict |
+|---|---|
+| `limits.md` is reworded. `promises.md` adds the takeover from a site, and its time to P7's exception. | It narrows nothing. |
+| A takeover drops a site's unsent events, and the energy of native sessions without an id. | No accepted cost. It is a known fault, and the energy has an expected failure. |
+| `billing.md` allows a duplicate if the gateway could not record the reply. | Within the accepted cost of a lost reply, since the outbox cannot tell the two apart. |
+
 ## The commits after 7d2601f5 up to 3bca2ea9, and c4247c4c and b7d4a493
 
 This review is model-made. It read the changes of the simulation, the verifier, chaos and the outage benchmark, and every replaced line of a test outside the benchmarks.
@@ -170,7 +276,7 @@ the simulation loses a derating, and `TestRestoreWithoutLogsRaisesNoLimitAndRevi
 | e0872c2c | The restored histories of cd1c64c are compared with its answers before the restore. | Accepted. They are still that release's answers, compared exactly. |
 | 397c0863 Count an isolation as evidence | An isolated charger need not answer before its depot is released. | Sound. Only an isolation that the store accepted after the restore counts, and the sums are still checked. |
 | 9a8c1c91, e5a17f58 | Thirteen earlier scripts join the project, twelve with changed setups. | Sound. A comparison with the originals shows no changed pass condition. Five now use DC chargers and two state an overload bound of 100%, so they do not cover those defaults. |
-| 1d612c66 | New tests of the record store run fewer entries and crash images. No trailer. | Accepted. They are this round's, and a flag raises the number of images. |
+| 1d612c66 | New tests of the record store run fewer entries and crash images. No trailer. | Accepted. They were added after 935a1abd, and a flag raises the number of images. |
 | d389e216 Confirm no loss of a high reading | In one sequence, the simulated admin declines a rename that loses a high reading. It had shown P1 in 2 of 3,000 schedules. | Sound. The store cannot match a circuit without chargers to its new id, and refuses the edit unless it is confirmed. The admin confirmed it, and the oracle still counted the reading. Only that refusal is declined, so a silent loss still fails. No schedule checks the state after a confirmed loss. |
 | d0925c94 | Three new seeds in `safe_seeds.txt` need only keep P1, P3 and P5, without a panic. No trailer. | Accepted as open faults: none left a stricter list, and `known-faults.md` has all three. Only 731001037 has a directed expected failure. 5400004665 and 5400003651 still need one, since no test now shows their faults, and the second is not traced. |
 

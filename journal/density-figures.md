@@ -43,10 +43,19 @@ Each row is one run, and all but `abuse` are `peak`. 9499da81 ran on the first m
 | `--rate 50000 --server-cpus 9` | 309016 | 3bca2ea9 | 13 | 6,062; 7,389 | 305 | 8.5 | 2.76; 1.90; 1.82; 2.03 | 3.03; 2.80 | 68 | 53 | **Violates P4; 87,086 writes failed** |
 | `abuse` | 309013 | 3bca2ea9 | 9 | 11; 97 | 77 | 13.0 | 3.08; 2.02; 4.70; 3.23 | 2.18; 1.12 | 80 | 136 | Verified |
 
+## 180,000 chargers, alternating with the previous release
+
+These ran later, as `peak --scale 3`. Each cell has 935a1abd, then b90c7a6e.
+
+| Seed | Convergence p99 | Cut p99 | Cores | Of those, the stores | GB | Expired leases | Steal |
+|---|---|---|---|---|---|---|---|
+| 309101 | 719; 33 | 137; 18 | 15.6; 12.9 | 2.3; 3.3 | 11.9; 7.2 | 668; 0 | 144; 92 |
+| 309102 | 168; 22 | 105; 12 | 15.6; 12.5 | 2.3; 3.2 | 11.1; 6.7 | 148; 0 | 26; 3 |
+| 309103 | 50; 24 | 37; 12 | 15.9; 12.7 | 2.5; 3.2 | 10.1; 7.1 | 0; 0 | 3; 3 |
+
 ## What stands in the way
 
-- **No fleet above 60,000 was shown to hold 100 ms.** 240,000 chargers now connect and verify, which they never did at 935a1abd, and miss by 18 ms. The run with 180,000 was slower than that one, with four times the steal:
-  a quarter or more of the processors' time in its worst 10 s. It was not repeated on a quiet host, where 935a1abd took 56 ms, so a regression at that size is not excluded.
+- **180,000 chargers hold 100 ms, unless the host takes a quarter of the processors' time,** as in the worst 10 s of the run at 3bca2ea9. 240,000 now connect and verify, which they never did at 935a1abd, and miss by 18 ms.
 - **With 360,000 chargers the machine is saturated.** It was 13% idle and 38% in the kernel, and on average 83 threads were ready and had no CPU, 61 of them in gateways and simulators. Those two took 16.7 of the 26.9 cores
   that the processes used, and 9.3 in the kernel. A typical change waited 8.4 s in the generator, then 173 ms for its decision. The applier's utilization was not recorded, so it may be a second limit.
   With 240,000 the machine was 21% idle and 38 threads waited. The time to connect 360,000 was not kept; the load began after about 135 s.

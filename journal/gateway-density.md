@@ -73,7 +73,7 @@ The simulator orders depots by a hash before it cuts the fleet into equal ranges
 
 - **Homes would remove most wake-ups.** They removed 8%. Periodic statuses and probes keep the reader waking about once a millisecond, whatever the changes do.
 - **JSON is the cost of OCPP.** It was 9%. The profile is flat, and mostly cache misses on 12 KiB of state that was last used seconds ago.
-- **Deriving a standby session's cipher for each datagram** would save 11% of the live heap and add a third to the allocation rate. By that estimate it is no better than collecting more often.
+- **Deriving a standby session's cipher for each datagram** would save 11% of the live heap and add a third to the allocation rate. By that estimate it is no better than collecting more often. [It was built later](cache-misses.md), since that allocation fits into the least headroom.
 - **A `Status` that omits what has not changed** could save about 8% of an OCPP gateway. Every field of the handover would need to track its changes, and a mistake would lose billing data.
 
 ## Result
@@ -100,7 +100,7 @@ routine changes queue. With scarce CPU, native gateways took 0.88 Xeon cores in 
 
 - **Native:** with scarce CPU, a third of a gateway is the system calls on chargers' sockets, so the rest cannot fall by more than a factor of three. No other item exceeds 7%.
 - **OCPP:** a `Status` is 2.4 KB of objects, built for each answer. Building, encoding and collecting it is about a quarter of the gateway. The controllers, which decode it, take 0.9 cores more than with native
-  chargers. A short acknowledgement beside the full `Status` is therefore the next step toward six cores.
+  chargers. A short acknowledgement beside the full `Status` seemed the next step toward six cores, but [cache misses](cache-misses.md) were the larger cost.
 - **Native memory:** of 6.9 KiB that are live, 2.3 are three AES-GCM states. The binary and the collector's headroom are the other 10.
 - **Each gateway holds the ids of the whole fleet,** about 130 bytes each. That is 0.8 KiB for each of its own chargers with six gateways, and 8 KiB with sixty.
 - **A relay to a CSMS** still has one sleeping goroutine, which dials again when the connection ends.

@@ -37,13 +37,44 @@ The gateway's changes were measured together.
 
 No cap was exceeded in the runs that were verified. Leases expire and vehicles stop in all of them, because a gateway with 1% of a core serves nobody.
 
+## A stall without handshakes
+
+With the simulators on the same core, P4 had not returned a minute later: the p99 was 7 to 18 s. The rule that the handshake rate rises only after a period without any backlog had no measured gain there.
+Later runs on EPYC cores, with the same method, showed four more loops:
+
+1. **Every charger closed its silent connection.** 40,000 of 42,000 needed a handshake, and a saturated core serves 400 a second. Now a charger leaves the socket open, and resumes it if a frame arrives first.
+2. **The gateway closed 6,000 more itself,** as `owner_unreachable`, because it lost its streams while it had no CPU. For a charger with a second path, that timeout now leaves out the gateway's stalls.
+3. **Each late frame took both paths.** The controller now marks such a resend as spare, and a gateway whose frames have waited for 1 s drops it.
+4. **The simulator fired late timers before it read their connections.** That is no server's gain.
+
+Each row is one run. The core was 76 to 85% busy before the loops started. Times count from their end.
+
+| Build | Chargers, and who starves | Connections | Convergence p99 |
+|---|---|---|---|
+| Before | 42,000; gateways | 1,500 after 10 s, and 16,000 after 47 s | 1.0 s after 12 s, and rising to 3.2 s after 47 s |
+| 1, 2 and 4, with the frame limit below for native chargers too, and an echo requested at each resumption | The same | All open, but a quarter given up at any time | **Never converged:** 70,000 frames stayed queued |
+| 1, 2 and 4 | The same | All after 6 s | Under 1 s after 12 s, and under 80 ms after 17 s |
+| The same | 51,000; gateways | All after 6 s | Under 1 s after 12 s |
+| With 3 | The same | All after 6 s | Under 1 s after 17 s |
+| Before | 27,000; gateways and simulators | 19,000 after 47 s | Never converged |
+| 1, 2 and 4 | The same | Over 26,000 | Never converged. This run had a backlog before the loops |
+| With 3 | The same | All after 14 s | Under 1 s after 38 s |
+
+The rows with 51,000 chargers and the last two ran side by side on one machine, whose host delayed its processors by 104 s in sum. So only one uneven pair speaks for dropping spare frames. 1 and 2 were not measured apart.
+
+### The frame limit
+
+A saturated OCPP gateway had an empty queue and 2,600 unread sockets of 8,000: its writers outran its reader. Nothing merges in a socket, and a safety cut waits there behind the answer to the previous grant.
+A reader that is behind now allows one frame for two reads. With `--protocol ocpp1.6 --scale 0.4 --server-cpus 3`, one run each, at most 128 sockets were unread. The median convergence fell from 260 to 41 ms,
+its p99 from 3.0 to 1.3 s, and that of safety cuts from 452 to 98 ms.
+
+The limit first applied to native chargers too, which was wrong. They repeat a `Status` until a grant echoes it, so holding the grants back kept the reader behind for good.
+
 ## What remains
 
-- **With the simulators on the same core, P4 does not return within a minute.** Nearly all chargers have a path and a lease 20 s after the starvation, but that core is three quarters busy without any handshake, and stays saturated.
-  A second run, with the later rule that the handshake rate rises only after a period without any backlog, was no better: 28,900 connections after 60 s, a p99 of 12 to 18 s, and changes that had not converged
-  at its end. Its gateways had a backlog before the starvation, and it also listed a simulator's chargers several times on that core. So that rule has no measured gain.
+- Leases still expire while a gateway has no CPU. OCPP chargers, and firmware that closes a silent connection, still need a handshake afterwards.
+- The tests cover each rule. None starves real processes.
 - The run on separate machines has not been repeated here.
-- A charger closes a silent connection before it has another. If it kept both until one answers, a stall of a gateway would cost no handshake. That is a change of firmware, and was not built.
 - A charger that reconnects elsewhere returns home 5 to 25 s later, with a second handshake.
 - **Two frozen gateways** still cost a charger 5 to 11 s. Behind a NAT, only the charger can open a third path, and to notice within a second it must probe twice a second: 120,000 round trips a second for 60,000 chargers,
   four times all of `peak`.

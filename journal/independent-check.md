@@ -371,8 +371,8 @@ The first runs failed for three reasons of their own, and the scripts were corre
 - The simulated OCPP charger queues no transactions, so it cannot show whether an outage loses energy. That is why the second script has its own chargers.
 - Those chargers ignore their limits. One that ends a transaction at 0 A passes for paused, and its next session continues the last. They now have a fallback of 6 A.
 
-The first script allows a stop of 4 s, since P8 permits one while OCPP chargers settle below a new safety cap. It starts with a session at each native charger, which avoids the known fault.
-The second gives each vehicle its own tag, or the stop reason `EVDisconnected`, unless it runs with `--shared-tag`.
+The first script allows a stop of 4 s, since P8 permits one while OCPP chargers settle below a new safety cap.
+The second gives each vehicle its own tag, or the stop reason `EVDisconnected`, except at a third of its chargers.
 
 **Not checked:** the new meter kinds, paced moves of depots, totals, plans and restores at a site, a stolen site, wrong clocks, a CSMS under faults, TLS on the api's loop, the limit of 4 MiB
 of unsent output, and more than 170 chargers. The samples show limits in force about every 30 ms, so they miss a shorter excess, and a grant that was sent but never applied.

@@ -39,7 +39,6 @@ bills had 16 KiB, and the operators' audit trail held half a minute of the peak.
 ## Figures
 
 All are from `bench billing` at 1,000 messages a second, on 8 cores that other work shared at a higher priority, and from one run each.
-[The manual](../docs/billing.md#benchmark) has the last run's table.
 
 | Change | Before | After |
 |---|---|---|
@@ -53,3 +52,17 @@ What remains is two round trips through an applier that the drain saturates. A s
 The applier took about 10,000 appends a second, and drained 2,000 to 4,600 messages a second depending on the other work. Over half of its time in a drain is Pebble's seeks.
 The last run delivered all 5,250,759 messages in order, with 229 duplicates that followed lost replies.
 A member copied 4 to 4.5 million messages in 34 to 39 s, under load. Its memory was 395 MiB at 1 million and 419 MiB at 4 million, and up to 627 MiB while a member restarted.
+
+The phases of that last run, with `--backlog 3600000 --phase-duration 15s`. Memory is that of the largest node. The outbox marked 1,258 messages as possibly duplicated.
+
+| Phase | Pending at its end | Charger's answer, p50 / p99 | Safety cut, p99 / longest | Store | Gateway |
+|---|---|---|---|---|---|
+| CSMS up | 0 | 0.7 / 4 ms | 17 / 21 ms | 72 MiB | 78 MiB |
+| CSMS down | 15,100 | 2.9 / 31 ms | 47 / 51 ms | 125 MiB | 81 MiB |
+| The first million, at 13,000 appends a second | 992,084 | 12 / 87 ms | 41 / 70 ms | 395 MiB | 77 MiB |
+| The fourth, at 9,000 | 3,990,625 | 19 / 95 ms | 45 / 72 ms | 419 MiB | 79 MiB |
+| Leader killed | 4,025,453 | 5.8 / 67 ms | 46 / 69 ms | 627 MiB | 150 MiB |
+| Leader killed, and back with an empty disk; its copy took 37 s | 4,079,717 | 4.9 / 70 ms | 36 / 108 ms | 603 MiB | 145 MiB |
+| Gateway killed | 4,094,873 | 3.8 / 109 ms | 23 / 34 ms | 589 MiB | 162 MiB |
+| Draining, with a store and then a gateway killed | 3,977,603 | 625 / 1,881 ms | 77 / 175 ms | 523 MiB | 375 MiB |
+| Draining the rest, for 18 minutes | 0 | 449 / 1,731 ms | 91 / 594 ms | 605 MiB | 394 MiB |

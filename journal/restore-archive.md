@@ -44,3 +44,5 @@ The cost falls on a rollback of a running cluster: the simulation showed a cut o
 Holding only the depots with silent chargers was not enough. A lost move may have been completed, so the destination waits for that charger too.
 
 The end of all renewals, and a charger that was added and removed after the backup, were worse than with the merging. [Witnesses](restore-witnesses.md) have since ended both where a controller survives.
+
+A depot that had all its evidence, but was still held for another under the same total, once kept that evidence when a charger was added. It was then released without an answer of that charger (seed 430008064 of `TestSiteTakeoverSchedules`). An addition now discards the evidence.

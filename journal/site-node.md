@@ -80,5 +80,9 @@ billing messages in a crash.
 
 ## Not built
 
-- **Readings on the LAN.** Offline, a metered circuit counts its worst case. Readings that the store has not saved would need their own rules for S17 and the observed maximum, and a token check without the store.
-- **A takeover from a dead site.** Its chargers hold their fallbacks until it returns or is attested as off.
+- **Readings on the LAN.** Offline, a metered circuit counts its worst case. That stops a vehicle in 20 of 200 schedules of `TestKnownFaultOfAMeterInAnOutage`. A listener with a token is the small part. These rules are missing, and none has been simulated:
+  - A successor learns from the store's readings that a limit ends with one (S17). After a crash in an outage it would have none, and would need the unknown shares of a restore.
+  - A load above `max_base_load_amps` must outlast takeovers. The site would have to keep that maximum, and hand it to the store before a stored reading replaces its own.
+  - Readings are ordered, dated and deleted by their revisions. When the link returns, a delayed low one must not replace a later high one from the LAN.
+  - D4 fits an offline lease beside the worst case, so it would refuse all that a reading frees under a limit below the rating.
+  - The store converts watts, checks exports and sequences, and repeats a slow meter's reading. The site would need the same code.

@@ -143,3 +143,18 @@ No effect is visible. Other load on the machine rose in the last five minutes.
 | `GET /v1/cluster` | 29 / 86 | 18 / 20 |
 
 On three empty clusters, `topology apply` of the 60,000 chargers took 1.74, 1.79 and 1.88 s.
+
+## With the record store
+
+`peak --scale 0.25 --duration 30m --short-lived-rules --seed 470001` ran at aaa891f1, with 15,000 chargers on a saturated machine, where every server keeps its largest heap headroom.
+It saved 2,250,593 changes with no failed write, no expired lease and no violation, and its convergence p99 was 42 ms. Resident MiB, summed over a role's processes:
+
+| Minute | 3 | 6 | 12 | 18 | 24 | 27 | 30 |
+|---|---|---|---|---|---|---|---|
+| Stores | 547 | 678 | 893 | 937 | 974 | 980 | 984 |
+| Controllers | 266 | 279 | 280 | 286 | 280 | 286 | 287 |
+| Gateways | 278 | 299 | 293 | 288 | 290 | 301 | 301 |
+| Api | 91 | 91 | 91 | 91 | 91 | 91 | 91 |
+
+Only the stores grow, by 146 MiB each, and by 1 MiB each in the last three minutes. The idempotency keys reach their limit after eight minutes at this rate, and are probably most of it.
+If that growth does not depend on the fleet's size, it adds 7.5 KiB a charger at 60,000. That was not measured.

@@ -44,6 +44,8 @@ Memory over 30 minutes and a power loss with 600,000 chargers were not measured.
 
 ## What stands in the way
 
+[A second pass](store-costs.md) has since taken a quarter off the applier.
+
 **The applier's profile is flat,** and a real leader on an EPYC machine is 2.5 times slower than the benchmark on a Xeon. These are the µs for each change before the last three changes:
 
 | Step | Benchmark | Leader | Belongs to |

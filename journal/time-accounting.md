@@ -72,11 +72,38 @@ All were verified whole, and none exceeded a cap, lost an acknowledged write or 
 **Wrong guesses.** We read the 409s as a fault of the store's key window. The generator had dated each call when it encoded it, up to 12 s before its first send. We also took the cost of each log entry for
 the applier's main cost, since it was 70% busy at 25,000/s. The profile gave entries 4%, and the rest to cache misses.
 
+## After the second pass
+
+The applier now needs less time for a change, and a [slow controller](slow-controllers.md) gets fewer depots. The questions for the same 16 machines: does a run without faults now count, on three seeds?
+How long is the worst second of a frozen controller, leader or gateway? And how soon do writes resume after a power loss of all stores, which no run at this size has tried?
+
+The answers are no; 1.9 to 5.5 s; and within 6 s. These are three runs of 03a9cf4c on one set of machines, again other ones than above. Their hosts were contended: in each run, three to five machines
+lost 20 to 54% of their time to steal. Shares are of the first 28 s.
+
+| Phase | Limit | Half; 90%; last. For changes: typical; slowest 1% | Where the time went | Why the last were last |
+|---|---|---|---|---|
+| Topology | Not computed | 17 to 24 s | The command itself computed for 14 to 17 s | One process |
+| Connecting, three runs | 6.2 s | 32; 44; 60 s. 42; 44; 54 s. 33; 46; 49 s | Not profiled | The last machine was another one each time |
+| A change, no fault, 30 s (seed 450002) | 8.4 ms; 12 cores | 69 ms; **3.2 s**, which violates P4. No write failed. 36 cores, 41 KiB a charger | Typical: send 0.7, decide 43, release 20, deliver 6 ms. The leader's applier was 76% busy, with 11% steal | The slowest 1% waited 2.7 s in a generator. One edge machine had 33% steal and 8% idle time, and is the probable one |
+| A safety cut in that run | 6.4 ms | 40 ms; p99 475 ms | | |
+| The machines in that run | | | Stores: 18 to 33% in user code, 11 to 23% in the kernel. Controllers: 13 to 35% and 16 to 18%. Edge: 25 to 36% and 30 to 40% | Two controllers had 33 and 42% steal. Their shares fell as low as 14 and 16%, and they spent 40% of the others' time in user code |
+| A change, the 42 s before the power loss (seed 450003) | 8.4 ms | The p99 of each second was 64 to 894 ms, with a median of 279 | The applier was 81% busy, with 12% steal | While the leader had under 3% steal, the median change took 29 to 38 ms, and with 20% it took 100 to 400 |
+| A change, the 30 s before the faults (seed 450001) | 8.4 ms | The p99 of each second was 104 to 1,145 ms, with a median of 382 | The applier was **47% busy**, with 2% steal: 9.5 µs for a change | Five machines had 20 to 54% steal, among them a follower |
+| A controller frozen for 5 s | 0.3 s | p99 of each second: **1.9**, 1.5, 0.9, 0.3, 0.1 s. Cuts: 763 ms | | Its return did not show. 18 s after it, changes took up to 2.4 s for four seconds, which is not traced |
+| The leader frozen for 5 s | 0.3 s | **5.5 s**, and cuts **4.0 s**. Normal after 14 s | A successor led after 0.6 s, and answered the controllers' heartbeats. But almost nothing was saved until the frozen member returned | The majority now needed the follower with 54% steal, whose applier was 98% busy and about 3 s behind. Its applier alone does not explain it: on one machine, with a follower whose applier was made to lag by 5 s, a frozen leader cost 0.3 and 0.5 s. It is not traced |
+| A gateway frozen for 5 s | 0.2 s | At most 858 ms. Cuts: 378 ms | | |
+| A power loss of all stores, which were started 1.4 s later | Not computed | A leader 2.2 s after their start. The waiting cuts were in force after about 5.7 s, so 7.0 s after the loss. Normal 16 s after the start | Not traced | The generators' backlog. 33,643 writes failed |
+
+The second and third run were verified whole: no cap was exceeded, no acknowledged write lost, and no lease expired. **The first does not verify.** Our script stopped the servers while one machine still read the rules back,
+so 3.2 million writes were not compared. That machine's chargers ran on without controllers. 569 leases expired, and the verifier counted 577 violations of P5 and 169 of P8. The 20 that it lists are all from 18 s after the end of the load,
+with fallbacks up to 2 s late. Its simulators were probably starved by their own reconnects. The others' times are not known, since the history was not kept.
+
 ## What stands in the way
 
-The typical change takes seven times its limit, and the servers use 2.5 times their limit of CPU.
+The typical change takes six to eight times its limit, and the servers use three times their limit of CPU.
 
-- **The applier.** It needs 14 µs for a change on these machines, so a leader with 1.6 cores of steal cannot keep up. Only a [partition](store-density.md) of rules and idempotency keys would reach 40%.
-- **Slow machines set the tail.** A controller that had lost half of its cores to steal still answered in time, and kept as much work as the others. So did a leader without 1.6 of its cores.
-- **Decide is 37 ms, of which a proposal explains 11.** We did not divide the rest among the api's batches, the tunnel and the controller's rounds.
-- **Connecting** is four times its limit, with the simulators' start included. We did not profile it.
+- **The applier.** It needs 9.5 µs for a change on a machine without steal, and 15 to 16 µs with 11 or 12%. Only a [partition](store-density.md) of rules and idempotency keys would reach 40% there.
+- **Slow machines set the tail.** Work now moves away from a slow controller. A leader with 20% steal keeps leading, since it hands over only when it is starved, and nothing moves chargers or writers from a slow edge machine.
+- **A slow follower is a second fault.** It shows only once the majority needs it.
+- **Decide is 28 to 48 ms.** We did not divide it among the api's batches, the tunnel, the proposal and the controller's rounds.
+- **Connecting** is five times its limit, with the simulators' start included. We did not profile it.

@@ -198,7 +198,7 @@ func (f *eventFeed) addDepotEvents(stored *wire.EventPage) {
 	}
 	for _, event := range stored.Events {
 		if f.cursor.eventNumber = event.Number; event.Kind == wire.DepotEvent_KIND_GAP {
-			f.addGap(event.DepotId, "the depot's owner has dropped events while the record store was unavailable")
+			f.addGap(event.DepotId, "events are missing that an owner of the depot could not save in time")
 		} else {
 			f.addEvent(convertDepotEvent(event))
 		}

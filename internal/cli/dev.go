@@ -47,7 +47,7 @@ later run in the same directory resumes with all its data.`,
 	}
 	flags, config := command.Flags(), &options.cluster
 	flags.StringVar(&config.Directory, "data-dir", operator.DefaultDevDirectory, "`directory` of the cluster's credentials, data and logs")
-	flags.StringVar(&options.topologyFile, "topology", "", "YAML or JSON topology `file` (default: that of the previous run, or a demo fleet)")
+	flags.StringVar(&options.topologyFile, "topology", "", "YAML, JSON or CSV topology `file` (default: that of the previous run, or a demo fleet)")
 	flags.BoolVar(&options.cluster.AllowLoosening, "allow-loosening", false, "save --topology with allow_loosening=true, as for a higher rating than in the previous run")
 	flags.StringSliceVar(&config.RewiredChargerIDs, "confirm-rewired", nil, "save --topology with these `IDs` as confirm_rewired, for chargers that were on other circuits or phases in the previous run")
 	flags.IntVar(&config.BasePort, "base-port", 7400, "`port` of the api; simulators start 50 above it (0: any free range)")

@@ -27,7 +27,7 @@ func newGatewayCommand() *cobra.Command {
 		Use:   "gateway",
 		Short: "Run a gateway, which connects chargers to their depots' controllers",
 		Long: "Accept chargers over mutual TLS and relay their frames. A gateway keeps no state on disk.\n" +
-			"On SIGINT or SIGTERM it sends its chargers to the other gateways within two seconds.",
+			"On SIGINT or SIGTERM it sends its chargers to the other gateways within 15 s.",
 		Example: "  ampgrant gateway --credentials cluster/gateway-1 --listen :7430 --stores 10.0.0.1:7410,10.0.0.2:7410,10.0.0.3:7410",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return runGateway(command.Context(), options) },
@@ -65,7 +65,7 @@ func runGateway(ctx context.Context, options gatewayOptions) error {
 
 // prepare opens the listeners, and keeps the certificate and the passwords current until release is called.
 func (o *gatewayOptions) prepare(ctx context.Context, localNode *node.Node, store *storeclient.Client) (config gateway.Config, release func(), err error) {
-	config = gateway.Config{Node: localNode, Directory: store, MaxConnections: o.maxConnections, FailureDomain: o.failureDomain}
+	config = gateway.Config{Node: localNode, Directory: store, StrayReporter: store, MaxConnections: o.maxConnections, FailureDomain: o.failureDomain}
 	if config.OCPP, err = o.ocpp.load(ctx, localNode); err != nil {
 		return config, nil, err
 	}

@@ -37,7 +37,7 @@ func newSimCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	options.node.AddFlags(flags)
-	flags.StringVar(&options.topologyPath, "topology", "", "topology `file` (YAML or JSON)")
+	flags.StringVar(&options.topologyPath, "topology", "", "topology `file` (YAML, JSON or CSV)")
 	flags.StringVar(&options.shard, "shard", "0/1", "run part `INDEX/COUNT` of the fleet; INDEX starts at 0")
 	flags.StringSliceVar(&options.config.GatewayAddresses, "gateways", nil, "`addresses` of the gateways")
 	flags.StringSliceVar(&options.config.OCPPGatewayAddresses, "ocpp-gateways", nil, "`addresses` of the gateways' --ocpp-listen")

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -35,7 +36,7 @@ On SIGINT or SIGTERM it returns the depot to the central controllers.`,
 	flags := command.Flags()
 	options.node.AddFlags(flags)
 	flags.StringVar(&options.listenAddress, "listen", "", "`address` to which native chargers connect")
-	flags.StringVar(&options.lockDirectory, "lock-dir", "", "`directory` of the machine's lock file, on a local disk. Never copy it to another machine")
+	flags.StringVar(&options.lockDirectory, "lock-dir", "", "`directory` of the machine's lock file and of its unsent records, on a local disk. Never copy it to another machine")
 	addStoresFlag(command, &options.storeAddresses)
 	addReconcilerFlags(command, &options.controller, &options.historyDirectory)
 	options.ocpp.addFlags(command)
@@ -63,7 +64,7 @@ func runSite(ctx context.Context, options siteOptions) error {
 		return err
 	}
 	defer store.Close()
-	config := site.Config{Controller: options.controller, Store: store, Lock: lock}
+	config := site.Config{Controller: options.controller, Store: store, Lock: lock, SpoolDirectory: filepath.Join(options.lockDirectory, "spool")}
 	config.Controller.Node, options.failureDomain = localNode, localNode.Name
 	var release func()
 	if config.Gateway, release, err = options.prepare(ctx, localNode, store); err != nil {

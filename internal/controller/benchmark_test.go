@@ -174,7 +174,7 @@ func startBenchmarkFleet(b *testing.B, chargerCount int, policy *batching.Policy
 	return f, func() { cancel(); loops.Wait() }
 }
 
-type discardingRecordStore struct{ recordStore }
+type discardingRecordStore struct{ RecordStore }
 
 func (discardingRecordStore) ReportEnergy(context.Context, *wire.EnergyReport) error { return nil }
 func (discardingRecordStore) ReportEvents(context.Context, *wire.EventReport) error  { return nil }

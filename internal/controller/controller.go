@@ -116,10 +116,10 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer store.Close()
-	return newController(config, store).run(ctx, store, listener)
+	return newController(config, store).run(ctx, store, store, listener)
 }
 
-func (c *Controller) run(ctx context.Context, store *storeclient.Client, listener net.Listener) error {
+func (c *Controller) run(ctx context.Context, store *storeclient.Client, records RecordStore, listener net.Listener) error {
 	// The session has all else that a controller needs, but not the revoked keys.
 	watchContext, stopWatch := context.WithCancel(context.WithoutCancel(ctx))
 	var watcher sync.WaitGroup
@@ -127,7 +127,7 @@ func (c *Controller) run(ctx context.Context, store *storeclient.Client, listene
 	defer stopWatch()
 	watcher.Go(func() { store.WatchDirectory(watchContext, func(*wire.Directory) {}) })
 	// The last report follows the hand-over of the depots.
-	watcher.Go(func() { (&recordReporter{controller: c, store: store}).run(watchContext) })
+	watcher.Go(func() { (&recordReporter{controller: c, store: records}).run(watchContext) })
 	return c.serve(ctx, listener)
 }
 

@@ -243,7 +243,7 @@ func TestTheOutboxOfAStuckGatewayHoldsOneFramePerConnection(t *testing.T) {
 	c := newController(Config{Node: nodetest.New(t, pkitest.New(t), pki.RoleController, "controller-1")}, nil)
 	box := newOutbox(c.metrics, discardingStream{})
 	for sequence := range uint64(1000) {
-		box.putFrame(sequence%2, wire.Lane(sequence%2), &chargerpb.Downlink{Grant: &chargerpb.Grant{Sequence: sequence}})
+		box.putFrame(sequence%2, wire.Lane(sequence%2), queuedFrame{frame: &chargerpb.Downlink{Grant: &chargerpb.Grant{Sequence: sequence}}})
 	}
 	deliveries := box.takeBatch().Deliveries
 	require.Len(t, deliveries, 2)

@@ -156,8 +156,8 @@ func (c *Controller) queueDeliveriesLocked(d *depot, deliveries []delivery.Deliv
 		if grant := sent.Frame.Grant; grant != nil && !sent.IsRepetition {
 			c.recordGrant(sent.ChargerID, grant)
 		}
-		if path := d.paths[sent.Route.ConnectionID].SendFrame(sent.Lane, sent.Frame, sent.IsRepetition).Path; path.Exists() {
-			path.Gateway.outbox.putFrame(path.ConnectionID, sent.Lane, sent.Frame)
+		if t := d.paths[sent.Route.ConnectionID].SendFrame(sent.Lane, sent.Frame, sent.IsRepetition); t.Path.Exists() {
+			t.Path.Gateway.outbox.putFrame(t.Path.ConnectionID, t.Lane, queuedFrame{t.Frame, t.IsSpare})
 		}
 	}
 }

@@ -127,7 +127,7 @@ func (c *Controller) forEachCharger(r *relay, action func(*Controller, *chargerP
 func (c *Controller) rerouteFrame(charger *chargerPaths) {
 	if transmission, isRerouted := charger.RerouteFrame(); isRerouted {
 		c.pathMetrics.reroutedFrames.Inc()
-		transmission.Path.Gateway.outbox.putFrame(transmission.Path.ConnectionID, transmission.Lane, transmission.Frame)
+		transmission.Path.Gateway.outbox.putFrame(transmission.Path.ConnectionID, transmission.Lane, queuedFrame{frame: transmission.Frame})
 	}
 }
 

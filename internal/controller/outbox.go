@@ -36,7 +36,7 @@ type outbox struct {
 
 	mutex             sync.Mutex
 	claims            map[string]*wire.Claim
-	frames            lanes.Queue[uint64, *chargerpb.Downlink]
+	frames            lanes.Queue[uint64, queuedFrame]
 	soleConnectionIDs map[uint64]struct{}
 	pingNumber        uint64
 	isPingDue         bool
@@ -44,6 +44,12 @@ type outbox struct {
 	// Each batch reuses these, since the sender has encoded one before it takes the next.
 	batch      wire.RelayDownlink
 	deliveries [maxBatchSize]wire.Delivery
+}
+
+type queuedFrame struct {
+	frame *chargerpb.Downlink
+	// isSpare is that of a wire.Delivery.
+	isSpare bool
 }
 
 type downlinkStream interface {
@@ -65,7 +71,7 @@ func (o *outbox) putClaim(claim *wire.Claim) {
 }
 
 // putFrame sends only a large batch. The caller calls flushOutput after its last frame.
-func (o *outbox) putFrame(connectionID uint64, lane wire.Lane, frame *chargerpb.Downlink) {
+func (o *outbox) putFrame(connectionID uint64, lane wire.Lane, frame queuedFrame) {
 	o.mutex.Lock()
 	if o.frames.Put(connectionID, lane, frame) {
 		o.metrics.supersededDeliveries.Inc()
@@ -141,7 +147,9 @@ func (o *outbox) takeBatch() *wire.RelayDownlink {
 	}
 	for index := range deliveries {
 		delivery := &deliveries[index]
-		delivery.ConnectionId, delivery.Lane, delivery.Frame, _ = o.frames.Pop()
+		var queued queuedFrame
+		delivery.ConnectionId, delivery.Lane, queued, _ = o.frames.Pop()
+		delivery.Frame, delivery.IsSpare = queued.frame, queued.isSpare
 		batch.Deliveries = append(batch.Deliveries, delivery)
 		o.metrics.deliveries[delivery.Lane].Inc()
 	}

@@ -2,7 +2,6 @@ package controller
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -27,12 +26,12 @@ const (
 	finalReportTimeout = time.Minute
 	// peakPeriod is how old the peak of a billing period may be in a plan.
 	peakPeriod = 5 * time.Minute
-	// exitReportTimeout bounds them when the process stops.
-	exitReportTimeout = 500 * time.Millisecond
+	// exitReportTimeout bounds them when the process stops. The record store may hold each of four batches for 40 ms.
+	exitReportTimeout = 700 * time.Millisecond
 )
 
-// recordStore is the part of the record store's client that the controller uses.
-type recordStore interface {
+// RecordStore is the part of the record store's client that the controller uses.
+type RecordStore interface {
 	ReportEnergy(context.Context, *wire.EnergyReport) error
 	ReportEvents(context.Context, *wire.EventReport) error
 	QueryEnergy(context.Context, *wire.EnergyQuery) (*wire.EnergyPage, error)
@@ -41,7 +40,7 @@ type recordStore interface {
 // recordReporter saves the depots' readings and events in the record store. No step waits for it.
 type recordReporter struct {
 	controller *Controller
-	store      recordStore
+	store      RecordStore
 	senders    sync.WaitGroup
 	epochs     map[*depot]*epochReports
 }
@@ -177,7 +176,7 @@ func (r *recordReporter) retryReport(ctx context.Context, d *depot, send func() 
 		switch err := send(); {
 		case err == nil:
 			return
-		case !errors.Is(err, recordclient.ErrUnavailable) && !errors.Is(err, recordclient.ErrFull):
+		case !recordclient.IsTransient(err):
 			r.controller.config.Node.Logger.Error("the record store refuses a report", "depot", d.id, "error", err)
 			return
 		case r.controller.getDepot(d.id) == d:

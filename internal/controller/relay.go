@@ -220,18 +220,18 @@ func (r *relay) attach(request *wire.Attachment) {
 		if errors.Is(err, reconciler.ErrFailed) {
 			return
 		}
+		if err == nil && !request.IsStandby {
+			err = depot.HandleHello(charger, request.Capabilities)
+		}
 		if err != nil {
 			r.controller.metrics.refusals.Inc()
 			r.controller.refusalLog.Do(func() {
 				r.controller.config.Node.Logger.Warn("charger refused", "charger", request.ChargerId, "error", err)
 			})
 			r.outbox.putFrame(request.ConnectionId, wire.Lane_LANE_ROUTINE,
-				&chargerpb.Downlink{Close: &chargerpb.Close{Reason: err.Error(), Refused: true}})
+				queuedFrame{frame: &chargerpb.Downlink{Close: &chargerpb.Close{Reason: err.Error(), Refused: true}}})
 			r.outbox.flush()
 			return
-		}
-		if !request.IsStandby {
-			depot.HandleHello(charger, request.Capabilities)
 		}
 		for len(d.paths) <= int(charger) {
 			d.paths = append(d.paths, chargerPaths{})

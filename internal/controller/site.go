@@ -58,8 +58,8 @@ func NewSite(config Config, store *storeclient.Client, identity *wire.Site) *Con
 }
 
 // RunSite serves until ctx ends, and then closes its delegation if the store answers in time.
-func (c *Controller) RunSite(ctx context.Context, store *storeclient.Client) {
-	_ = c.run(ctx, store, nil) // Only a listener can fail.
+func (c *Controller) RunSite(ctx context.Context, store *storeclient.Client, records RecordStore) {
+	_ = c.run(ctx, store, records, nil) // Only a listener can fail.
 }
 
 // readBootClock also counts a suspension of the machine, through which a site's chargers use up their leases.

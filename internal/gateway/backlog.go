@@ -10,6 +10,14 @@ import (
 // maxTickDelay is the lateness from which a tick shows that the process lacked a processor.
 const maxTickDelay = 5 * tickInterval
 
+// getStallDuration returns the lateness of a tick that follows the previous one by elapsed, or 0 up to maxTickDelay.
+func getStallDuration(elapsed time.Duration) time.Duration {
+	if lateness := elapsed - tickInterval; lateness > maxTickDelay {
+		return lateness
+	}
+	return 0
+}
+
 // stageMonitor tells whether one stage of the gateway has had work waiting for a whole tick. It is safe for concurrent use.
 type stageMonitor struct {
 	// isBehind is the latest report, and hasCaughtUp is set by any report without waiting work.
@@ -40,7 +48,7 @@ func (m *backlogMonitor) takeBacklog(elapsed time.Duration) pacing.Backlog {
 	switch {
 	case hasWrites:
 		return pacing.OutputBacklog
-	case hasReads, hasRequests, elapsed > tickInterval+maxTickDelay:
+	case hasReads, hasRequests, getStallDuration(elapsed) > 0:
 		return pacing.InputBacklog
 	}
 	return pacing.NoBacklog

@@ -3,6 +3,7 @@ package gateway
 import (
 	"sync"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/prefetch"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
@@ -11,6 +12,8 @@ import (
 // transport carries the frames of a connection. Its methods are called under the
 // connection's mutex, and must not wait for the charger.
 type transport interface {
+	// Prefetch needs no lock.
+	prefetch.Node
 	// writeFrame may encode the frame in buffer. An error ends the connection.
 	writeFrame(frame *chargerpb.Downlink, buffer []byte) error
 	// close is called once. writeFrame may still be called afterwards.

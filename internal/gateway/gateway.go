@@ -54,6 +54,8 @@ type Config struct {
 	// Listener accepts chargers. Run closes it, and also uses its UDP port.
 	Listener  *net.TCPListener
 	Directory Directory
+	// StrayReporter may be nil. A site node does not use it.
+	StrayReporter StrayReporter
 	// MaxConnections bounds the chargers' sockets, handshakes included. If it is
 	// 0, the bound follows from the process's open-file limit.
 	MaxConnections int
@@ -122,7 +124,9 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer g.sockets.Close()
-	g.openLocalRelay = config.OpenLocalRelay
+	if g.openLocalRelay = config.OpenLocalRelay; g.openLocalRelay != nil {
+		g.router.SetSite()
+	}
 	if g.standby, err = listenForStandby(g, config.Listener, config.FailureDomain); err != nil {
 		return err
 	}
@@ -141,6 +145,9 @@ func Run(ctx context.Context, config Config) error {
 	workers.Go(func() { g.runLinks(relayCtx) })
 	workers.Go(func() { g.runTicketRenewal(relayCtx) })
 	workers.Go(func() { g.runReauthentication(relayCtx) })
+	if config.StrayReporter != nil && g.openLocalRelay == nil {
+		workers.Go(func() { g.runStrayReports(relayCtx, config.StrayReporter) })
+	}
 	if g.ocppServer != nil {
 		workers.Go(func() { g.ocppServer.RunTimers(relayCtx) })
 	}
@@ -215,8 +222,7 @@ func (g *gateway) unlockAndSignal() {
 }
 
 func (g *gateway) unlockAndWakeWriter() {
-	hasFrames := g.router.GetQueuedFrameCount() > 0
-	if g.backlog.writes.report(hasFrames); hasFrames {
+	if g.backlog.writes.report(g.router.GetQueuedFrameCount() > 0); g.router.GetDueFrameCount() > 0 {
 		wait.Notify(g.frameSignal)
 	}
 	g.mutex.Unlock()
@@ -247,6 +253,7 @@ func (g *gateway) runTicker(ctx context.Context) {
 			if backlog != pacing.NoBacklog {
 				g.metrics.backlogSeconds.Add((now - previous).Seconds())
 			}
+			g.router.RecordStall(getStallDuration(now - previous))
 			g.router.SetBacklogged(backlog != pacing.NoBacklog)
 			g.router.Tick(now, isDirectoryFresh)
 			g.isIsolated.Store(g.router.IsIsolated())

@@ -77,7 +77,7 @@ func registerRouterMetrics(factory promauto.Factory, g *gateway) {
 		func(c routing.Counters) uint64 { return c.SentFrames })
 	addCounter("superseded_deliveries_total", "Queued frames that a newer one replaced before they were sent.", nil,
 		func(c routing.Counters) uint64 { return c.SupersededDeliveries })
-	addCounter("dropped_deliveries_total", "Frames for a connection that was closed or attached to another controller.", nil,
+	addCounter("dropped_deliveries_total", "Frames for a connection that was closed or attached to another controller, and spare ones during an overload.", nil,
 		func(c routing.Counters) uint64 { return c.DroppedDeliveries })
 	addCounter("superseded_statuses_total", "Statuses that were not relayed because a newer one had arrived.", nil,
 		func(c routing.Counters) uint64 { return c.SupersededStatuses })

@@ -120,6 +120,10 @@ func (t ocppTransport) writeFrame(frame *chargerpb.Downlink, _ []byte) error {
 	return nil
 }
 
+func (t ocppTransport) Prefetch(depth int) {
+	t.session.Prefetch(depth)
+}
+
 func (t ocppTransport) close() {
 	t.session.Close()
 }

@@ -4,11 +4,17 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/prefetch"
+	"github.com/veltra-depots/ampgrant/internal/gateway/ocppserver"
 	"github.com/veltra-depots/ampgrant/internal/gateway/wsconn"
 )
 
-// minOCPPShare connections take about 20 times as long as waking a thread for them.
-const minOCPPShare = 16
+const (
+	// minOCPPShare connections take about 20 times as long as waking a thread for them.
+	minOCPPShare = 16
+	// A goroutine takes ocppGroupSize connections at a time, and prefetches them together.
+	ocppGroupSize = minOCPPShare / 2
+)
 
 // ocppReader reads the OCPP connections of one batch. Their messages cost several times as much as native
 // frames and need the gateway's mutex only briefly, so several goroutines share a large batch.
@@ -36,7 +42,20 @@ func (r *ocppReader) readBatch() {
 }
 
 func (r *ocppReader) readRemaining(buffer []byte) {
-	for index := r.nextIndex.Add(1) - 1; index < int64(len(r.batch)); index = r.nextIndex.Add(1) - 1 {
-		r.batch[index].HandleReadable(buffer)
+	for {
+		start := int(r.nextIndex.Add(ocppGroupSize)) - ocppGroupSize
+		if start >= len(r.batch) {
+			return
+		}
+		group, sessions := r.batch[start:min(start+ocppGroupSize, len(r.batch))], make([]*ocppserver.Connection, 0, ocppGroupSize)
+		for _, c := range group {
+			if session, isSession := c.GetHandler().(*ocppserver.Connection); isSession {
+				sessions = append(sessions, session)
+			}
+		}
+		prefetch.Nodes(sessions)
+		for _, c := range group {
+			c.HandleReadable(buffer)
+		}
 	}
 }

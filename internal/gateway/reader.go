@@ -2,17 +2,23 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/batching"
+	"github.com/veltra-depots/ampgrant/internal/common/core/prefetch"
 	"github.com/veltra-depots/ampgrant/internal/common/socket"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
 	"github.com/veltra-depots/ampgrant/internal/gateway/wsconn"
 	"github.com/veltra-depots/ampgrant/pkg/frame"
 )
 
-// minReadInterval lets frames accumulate after a partial batch. It delays no cut.
-const minReadInterval = 500 * time.Microsecond
+const (
+	// minReadInterval lets frames accumulate after a partial batch. It delays no cut.
+	minReadInterval = 500 * time.Microsecond
+	// framesPerFullBatch may be written for each batch of a reader that is behind with OCPP messages. It is less than a batch, so the reader catches up.
+	framesPerFullBatch = socket.PollBatchSize / 2
+)
 
 // reader moves frames from readable sockets to the router. It reads a whole
 // batch before it locks the gateway, so it rarely contends with the writers,
@@ -25,6 +31,8 @@ type reader struct {
 	// buffer backs the data of batch.
 	buffer  []byte
 	decoder frame.UplinkDecoder
+	// frameLimit is 0 unless the writers take processors that the reader lacks.
+	frameLimit int
 }
 
 // input is what one read of a connection returned.
@@ -39,18 +47,31 @@ type input struct {
 func (g *gateway) runReader(ctx context.Context) error {
 	r := &reader{gateway: g, writer: g.newWriter()}
 	ocpp := newOCPPReader(getWorkerCount(1))
+	var native []*tlsConnection
 	return g.sockets.Run(ctx, func(owners []any, isFull bool) {
 		startTime := time.Now()
 		g.isReaderActive.Store(true)
 		for _, owner := range owners {
 			switch c := owner.(type) {
 			case *tlsConnection:
-				r.readSocket(c)
+				native = append(native, c)
 			case *wsconn.Conn:
 				ocpp.batch = append(ocpp.batch, c)
+				prefetch.Object(c)
 			case *socket.Datagrams:
 				isFull = g.standby.readDatagrams() || isFull
 			}
+		}
+		for group := range slices.Chunk(native, prefetch.MaxGroupSize) {
+			prefetch.Nodes(group)
+			for _, c := range group {
+				r.readSocket(c)
+			}
+		}
+		native = slices.Delete(native, 0, len(native))
+		// A native charger repeats its Status until a grant arrives, so a limit would keep that reader behind.
+		if r.frameLimit = 0; len(owners) == socket.PollBatchSize && 2*len(ocpp.batch) > len(owners) && g.node.Batching.GetScarcity() > 0 {
+			r.frameLimit = framesPerFullBatch
 		}
 		ocpp.readBatch()
 		g.isReaderActive.Store(false)
@@ -88,6 +109,7 @@ func (r *reader) handleBatch(sendsOutput bool) {
 	}
 	if r.writer != nil {
 		r.gateway.standby.handleFramesLocked()
+		r.gateway.router.LimitFrames(r.frameLimit)
 	}
 	if sendsOutput {
 		r.writer.unlockAndSend()

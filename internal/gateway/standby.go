@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/prefetch"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/socket"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
@@ -189,6 +190,12 @@ func (c *standbySession) writeFrame(downlink *chargerpb.Downlink, buffer []byte)
 		err = c.server.socket.Send(datagram, c.route)
 	}
 	return err
+}
+
+func (c *standbySession) Prefetch(depth int) {
+	if depth == 0 {
+		prefetch.Object(c)
+	}
 }
 
 func (c *standbySession) close() {

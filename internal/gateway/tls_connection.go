@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/prefetch"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
@@ -41,6 +42,14 @@ func (c *tlsConnection) writeFrame(downlink *chargerpb.Downlink, buffer []byte) 
 		return err
 	}
 	return c.socket.Write(encoded)
+}
+
+func (c *tlsConnection) Prefetch(depth int) {
+	if depth == 0 {
+		prefetch.Object(c)
+	} else {
+		c.socket.Prefetch(depth - 1)
+	}
 }
 
 func (c *tlsConnection) close() {

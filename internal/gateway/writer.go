@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/prefetch"
 	"github.com/veltra-depots/ampgrant/internal/common/socket"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
@@ -57,7 +58,7 @@ func (g *gateway) runWriter(ctx context.Context) {
 // left to runWriter, because the caller's next input may be a safety cut.
 func (w *writer) unlockAndSend() {
 	g := w.gateway
-	if g.router.GetQueuedFrameCount() <= writeBatchSize {
+	if g.router.GetDueFrameCount() <= writeBatchSize {
 		w.popBatchLocked()
 	}
 	for _, stream := range g.streams {
@@ -87,6 +88,7 @@ func (w *writer) popBatchLocked() {
 }
 
 func (w *writer) writeBatch() {
+	prefetch.Nodes(w.batch)
 	for _, outgoing := range w.batch {
 		err := outgoing.write(w.buffer)
 		switch {
@@ -98,6 +100,15 @@ func (w *writer) writeBatch() {
 	}
 	clear(w.batch)
 	w.batch = w.batch[:0]
+}
+
+// Prefetch implements prefetch.Node.
+func (o outgoingFrame) Prefetch(depth int) {
+	if depth == 0 {
+		prefetch.Object(o.connection)
+	} else {
+		o.connection.transport.Prefetch(depth - 1)
+	}
 }
 
 // write skips the frame if another writer has meanwhile written a newer one.

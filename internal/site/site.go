@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller"
 	"github.com/veltra-depots/ampgrant/internal/gateway"
+	"github.com/veltra-depots/ampgrant/internal/site/spool"
 	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
 )
 
@@ -36,6 +38,8 @@ type Config struct {
 	Store   *storeclient.Client
 	// Lock must be held until the process exits.
 	Lock *Lock
+	// SpoolDirectory holds the energy readings and events that the store has not saved yet.
+	SpoolDirectory string
 }
 
 type site struct {
@@ -46,17 +50,19 @@ type site struct {
 // Run serves until ctx ends. It then returns the depot to the central controllers, if it reaches the store.
 func Run(ctx context.Context, config Config) error {
 	localNode := config.Controller.Node
-	identity := &wire.Site{DepotId: localNode.Credentials.DepotID, LockId: config.Lock.id}
+	identity := &wire.Site{DepotId: localNode.Credentials.DepotID, LockId: config.Lock.id, AllowsTakeover: true}
 	s := &site{node: localNode, controller: controller.NewSite(config.Controller, config.Store, identity)}
 	s.registerMetrics()
 	localNode.SetReadinessCheck(s.checkReadiness)
 	config.Store.SetSite(s)
 
+	reports := spool.Open(spool.Config{FileSystem: vfs.Default, Directory: config.SpoolDirectory, Store: config.Store, Logger: localNode.Logger, Registry: localNode.Registry})
+	defer reports.Close()
 	ctx, stop := context.WithCancel(ctx)
 	var roles sync.WaitGroup
 	defer roles.Wait()
 	defer stop()
-	roles.Go(func() { s.controller.RunSite(ctx, config.Store) })
+	roles.Go(func() { s.controller.RunSite(ctx, config.Store, reports) })
 	config.Gateway.Directory, config.Gateway.OpenLocalRelay = localDirectory{s}, s.openRelay
 	return gateway.Run(ctx, config.Gateway)
 }

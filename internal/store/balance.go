@@ -23,7 +23,7 @@ func (t *leaderTerm) scheduleBalanceLocked(commands []*wire.ControllerCommand, e
 	for _, command := range commands {
 		switch {
 		case !effects.DirectoryChanged:
-		case command.Action == wire.ControllerCommand_ACTION_BALANCE:
+		case command.Action == wire.ControllerCommand_ACTION_BALANCE, command.Action == wire.ControllerCommand_ACTION_SET_SHARE:
 			t.balanceAt = time.Now().Add(balanceStepInterval)
 		case command.Action == wire.ControllerCommand_ACTION_REGISTER, command.Action == wire.ControllerCommand_ACTION_RESUME, !t.balanceAt.IsZero():
 			t.balanceAt = time.Now().Add(balanceDelay)

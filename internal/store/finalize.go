@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
@@ -26,7 +27,10 @@ func (s *server) FinalizeUpgrade(ctx context.Context, request *wire.FinalizeUpgr
 	if err != nil {
 		return nil, err
 	}
-	if err := checkSameVersion(s.replica.GetStatus().Members, append(s.listNodes(), s.listSiteNodes()...)); err != nil {
+	checkVersions := func() error {
+		return checkSameVersion(s.replica.GetStatus().Members, append(s.listNodes(), s.listSiteNodes()...))
+	}
+	if err := waitForReports(ctx, checkVersions); err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
 	term.proposer.raiseClusterVersion(wire.Version)
@@ -34,6 +38,18 @@ func (s *server) FinalizeUpgrade(ctx context.Context, request *wire.FinalizeUpgr
 		return nil, err
 	}
 	return &wire.FinalizeUpgradeResponse{ClusterVersion: wire.Version}, nil
+}
+
+// waitForReports repeats a failed check until every running node has reported to this member again.
+// The cluster's status shows a restarted node as ready as soon as any member has that report.
+func waitForReports(ctx context.Context, check func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, nodeReportTimeout)
+	defer cancel()
+	for {
+		if err := check(); err == nil || wait.Sleep(ctx, watchHeartbeatInterval) != nil {
+			return err
+		}
+	}
 }
 
 // checkSameVersion names the nodes that are behind another. A node that is down may come back with any binary, so it counts as behind.

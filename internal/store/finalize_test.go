@@ -2,6 +2,8 @@ package store
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -32,4 +34,17 @@ func TestFinalizationNeedsEveryNodeAtTheHighestVersion(t *testing.T) {
 			assert.ErrorContains(t, err, test.expected, name)
 		}
 	}
+}
+
+func TestFinalizationWaitsForTheNextReportOfARestartedGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		members := []replica.MemberStatus{{Name: "store-1", Version: wire.Version}}
+		finalize := func(readyAt time.Time) error {
+			return waitForReports(t.Context(), func() error {
+				return checkSameVersion(members, []*wire.NodeStatus{{Name: "gateway-1", Version: wire.Version, Reachable: time.Now().After(readyAt)}})
+			})
+		}
+		assert.NoError(t, finalize(time.Now().Add(wire.GetHeartbeatInterval(true))))
+		assert.ErrorContains(t, finalize(time.Now().Add(time.Minute)), "gateway-1 is down or not ready")
+	})
 }

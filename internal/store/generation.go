@@ -22,7 +22,7 @@ func (s *server) getGeneration() *wire.Generation {
 // A gateway faces the chargers' network, and is not trusted with that.
 func (s *server) checkGeneration(reporter pki.Peer, reported *wire.Generation) {
 	// The usual report must not wait for the state's lock.
-	if reporter.Role == pki.RoleGateway || reported.GetClusterId() == s.replica.GetStatus().ClusterID {
+	if reporter.Role == pki.RoleGateway || reported.GetClusterId() == s.replica.GetClusterID() {
 		return
 	}
 	if reported.Supersedes(s.getGeneration()) {
@@ -33,7 +33,7 @@ func (s *server) checkGeneration(reporter pki.Peer, reported *wire.Generation) {
 // checkAbandonment stops the leader of an unused recovery for good if the earlier cluster has gone on, so that
 // no later outage of that cluster lets it take over. A follower may not have applied the first use yet.
 func (s *server) checkAbandonment(reporter pki.Peer, abandonedClusterID string) {
-	if abandonedClusterID == "" || reporter.Role == pki.RoleGateway || abandonedClusterID != s.replica.GetStatus().ClusterID {
+	if abandonedClusterID == "" || reporter.Role == pki.RoleGateway || abandonedClusterID != s.replica.GetClusterID() {
 		return
 	}
 	if term, _ := s.machine.getTerm(); term != nil && readState(s.machine, (*state.State).IsUnusedRecovery) {

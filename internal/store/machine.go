@@ -127,7 +127,11 @@ func (m *machine) applyGroup(term *leaderTerm, group []*proposal) error {
 	for index, applied := range group {
 		entries[index] = applied.entry
 	}
-	if err := m.state.ApplyGroup(entries, func(next *state.Effects) {
+	apply := m.state.ApplyGroup
+	if term == nil {
+		apply = m.state.ReplayGroup
+	}
+	if err := apply(entries, func(next *state.Effects) {
 		effects = append(effects, next)
 		m.comparison.addEffects(m.state.GetRevision(), next)
 	}); err != nil {

@@ -20,6 +20,7 @@ type metrics struct {
 	controllerExpiries               prometheus.Counter
 	congestedWrites                  prometheus.Counter
 	lagReports                       prometheus.Counter
+	shareChanges                     prometheus.Counter
 	streamOverflows                  prometheus.Counter
 	checksums                        prometheus.Counter
 }
@@ -43,6 +44,7 @@ func newMetrics(registry prometheus.Registerer, machine *machine) *metrics {
 		controllerExpiries: newCounter("controller_expiries_total", "Controllers that lost their depots by a timeout."),
 		congestedWrites:    newCounter("congested_writes_total", "Routine writes refused because the links to a majority of the stores were too slow."),
 		lagReports:         newCounter("controller_lag_reports_total", "Heartbeats of controllers that were over 250 ms behind their streams. Each throttles routine writes."),
+		shareChanges:       newCounter("controller_share_changes_total", "Changes of a controller's share of the depots, because it lacked CPU or has it again."),
 		streamOverflows:    newCounter("stream_overflows_total", "Streams closed because their client read too slowly."),
 		checksums:          newCounter("checksums_total", "State checksums that this member has computed for comparison."),
 	}

@@ -30,11 +30,15 @@ func (d *entryDecoder) decodeRange(start, end int) {
 
 // waitForEntry takes each index in turn.
 func (d *entryDecoder) waitForEntry(index int) error {
+	if len(d.entries) <= decodeAheadCount { // An entry is then still in the processor's cache when it is applied.
+		d.decodeRange(index, index+1)
+		return d.err
+	}
 	if index < d.decodedCount {
 		return nil
 	}
 	if d.worker.Wait(); d.startedCount == 0 {
-		d.startedCount = min(decodeAheadCount, len(d.entries))
+		d.startedCount = decodeAheadCount
 		d.decodeRange(0, d.startedCount)
 	}
 	if d.err != nil {

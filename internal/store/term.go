@@ -53,6 +53,8 @@ type leaderTerm struct {
 	tokenLeases  *tokenLeaseTable
 	revisions    revisionLog
 	siteContacts siteContactTable
+	cpuUsages    cpuUsageTable
+	strays       strayTable
 	// directoryRevision is the revision from which a directory has all changes.
 	directoryRevision atomic.Uint64
 	// clockMutex is held while a wire.ClockUpdate is decided and committed.
@@ -187,6 +189,7 @@ func (t *leaderTerm) runTimers() {
 		t.proposeTick()
 		t.expireControllers()
 		t.proposeBalanceStep()
+		t.proposeShareChange()
 		t.proposer.measureLinks()
 		t.proposer.releaseThrottled()
 		select {

@@ -140,18 +140,20 @@ func (w *writeStream) submitWrites(writes []*wire.ClientWrite, lane lane, change
 }
 
 func (w *writeStream) replyWithResults(writes []*wire.ClientWrite, results []*wire.WriteResult, lane lane) {
-	replies := make([]*wire.WriteReply, 0, len(writes))
+	replies, slab, acceptedCount := make([]*wire.WriteReply, 0, len(writes)), make([]wire.WriteReply, len(writes)), 0
 	for index, result := range results {
 		if result == nil {
 			continue
 		}
 		if result.Refusal == nil {
-			w.term.metrics.acceptedWrites[lane].Inc()
+			acceptedCount++
 		} else {
 			w.term.metrics.refusedWrites.Inc()
 		}
-		replies = append(replies, &wire.WriteReply{Sequence: writes[index].Sequence, Result: result})
+		slab[index].Sequence, slab[index].Result = writes[index].Sequence, result
+		replies = append(replies, &slab[index])
 	}
+	w.term.metrics.acceptedWrites[lane].Add(float64(acceptedCount))
 	w.replies.pushItems(len(replies), replies...)
 	w.term.replySenders = append(w.term.replySenders, w.sender)
 }

@@ -1,4 +1,4 @@
-# Bugs up to v0.4.0
+# Bugs
 
 One file for each bug or group of bugs: the symptom, the cause, and the fixes that were tried. An entry describes the code as it was then,
 and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists what is open now.
@@ -22,6 +22,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 | [Command line and files](#command-line-and-files) | 19 |
 | [Dashboard](#dashboard) | 9 |
 | [Tests and open faults](#tests-and-open-faults) | 6 |
+| [After v0.4.0](#after-v040) | 3 |
 
 ## OCPP: billing and the CSMS
 
@@ -161,6 +162,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [After a restore, a draining charger counted by its old config only](restore-during-drain-overdraws.md)
 - [An unconfirmed restore erased the steps of a lost cap](restore-erases-secured-steps.md)
 - [A restore forgot that a failed write had deleted the guard](restore-forgets-lost-guard.md)
+- [A dead connection ended a restore's doubt about the profiles](dead-connection-ends-profile-doubt.md)
 - [After a restore, a cut-off charger does not count where its controller reports it](restore-ignores-reported-slot.md)
 - [A restore loses evidence that no admin wrote](restore-loses-evidence.md)
 - [Repeating a longer lease after a restore freed a live lease's current](restore-ocpp-lease-overdraws.md)
@@ -459,3 +461,9 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [Faults of the store that stay open](open-store-faults.md)
 - [Tests bound ports that they had not reserved](tests-bind-unreserved-ports.md)
 - [The README's test command failed on two cores](tests-fail-on-two-cores.md)
+
+## After v0.4.0
+
+- [Chargers without trust rose into the overload of `max_overload_seconds`](lease-overload-without-trust.md)
+- [A successor reported a cap as enforced by a reading that had ended](successor-trusts-stale-reading.md)
+- [A paused OCPP charger lost its trust, and so counted above a cap](zero-samples-withdraw-trust.md)

@@ -42,7 +42,8 @@ const (
 
 // PathActions are what the firmware does for Paths.
 type PathActions struct {
-	// ClosesConnection is set if the gateway has gone silent.
+	// ClosesConnection is set if the gateway has gone silent. The firmware calls HandleDisconnect and sends nothing more
+	// on that connection. It should leave the socket open until it has another: see HandleResume.
 	ClosesConnection bool
 	// RepeatsHello asks for a new ticket, on the connection.
 	RepeatsHello bool
@@ -108,6 +109,13 @@ func NewPaths(gatewayCount, firstIndex int) *Paths {
 func (p *Paths) HandleConnect(now int64, gatewayIndex int) {
 	p.paths[PathConnection] = pathState{isOpen: true, gatewayIndex: gatewayIndex, heardAt: now}
 	p.replyPath, p.isWelcomed = PathConnection, false
+}
+
+// HandleResume is called before HandleFrame if a frame arrives on a connection that was given up as silent and has not been
+// replaced. The firmware uses it again and stops connecting, because a gateway that has stalled could not also serve a
+// handshake for each of its chargers. Without a standby session, it calls Charger.HandleConnect too.
+func (p *Paths) HandleResume(now int64, gatewayIndex int) {
+	p.paths[PathConnection], p.replyPath = pathState{isOpen: true, gatewayIndex: gatewayIndex, heardAt: now}, PathConnection
 }
 
 // HandleDisconnect is called when the connection ends. The standby session may have

@@ -103,6 +103,15 @@ func TestWithoutUDPASilentGatewayIsLeftAsSoonAsWithOnePath(t *testing.T) {
 	require.Len(t, h.advanceTime(time.Hour), 30, "requests")
 }
 
+func TestResumedConnectionIsProbedAndGivenUpAsBefore(t *testing.T) {
+	h := newPathsHarness(7)
+	h.isSilent[0] = true
+	require.Equal(t, []string{"probe 0", "close"}, h.advanceTime(charger.SilenceTimeout+time.Millisecond))
+	h.HandleResume(h.now, 0)
+	require.Equal(t, [2]bool{charger.PathConnection: true}, h.SelectPaths(&chargerpb.Status{}))
+	require.Equal(t, []string{"probe 0", "close"}, h.advanceTime(charger.SilenceTimeout+time.Millisecond))
+}
+
 func TestLossOfBothGatewaysCostsNoHandshake(t *testing.T) {
 	h := newPathsHarness(7, 8, 9)
 	h.advanceTime(time.Second)
@@ -177,4 +186,18 @@ func TestChargerLeavesTwoFrozenGatewaysWithinASecond(t *testing.T) {
 		failure = fmt.Errorf("expected a new path, got the actions %v", actions)
 	}
 	knownbug.ExpectFailure(t, "two-gateways-fail", "got the actions []", failure)
+}
+
+// The first gateway has closed the connection and is healthy again, so the second one is the only failure (P7).
+func TestChargerLeavesAFrozenGatewayWhileItDefersItsConnection(t *testing.T) {
+	h := newPathsHarness(7, 8, 9)
+	h.advanceTime(time.Second)
+	h.HandleDisconnect()
+	h.advanceTime(time.Second)
+	h.isSilent[h.GetStandbyGatewayIndex()] = true
+	var failure error
+	if actions := h.advanceTime(time.Second); len(actions) == 0 && h.CanDeferConnection() {
+		failure = fmt.Errorf("expected a new path, got the actions %v", actions)
+	}
+	knownbug.ExpectFailure(t, "second-gateway-fails-after-a-repair", "got the actions []", failure)
 }

@@ -895,8 +895,12 @@ type OcppHandover struct {
 	AppliesOnlyLevelZero bool `protobuf:"varint,23,opt,name=applies_only_level_zero,json=appliesOnlyLevelZero,proto3" json:"applies_only_level_zero,omitempty"`
 	// The purpose of which a setup has removed all profiles, because the charger does not tell its stack levels.
 	ClearedPurpose string `protobuf:"bytes,24,opt,name=cleared_purpose,json=clearedPurpose,proto3" json:"cleared_purpose,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The variable AvailabilityState of an EVSE has read Occupied, so its Available shows that no vehicle is there.
+	ReportsOccupancy bool `protobuf:"varint,25,opt,name=reports_occupancy,json=reportsOccupancy,proto3" json:"reports_occupancy,omitempty"`
+	// The first epoch after the restore or the closure that has last set may_lack_lease. A gateway reports it unchanged.
+	ProfileDoubtEpoch uint64 `protobuf:"varint,26,opt,name=profile_doubt_epoch,json=profileDoubtEpoch,proto3" json:"profile_doubt_epoch,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *OcppHandover) Reset() {
@@ -1067,6 +1071,20 @@ func (x *OcppHandover) GetClearedPurpose() string {
 		return x.ClearedPurpose
 	}
 	return ""
+}
+
+func (x *OcppHandover) GetReportsOccupancy() bool {
+	if x != nil {
+		return x.ReportsOccupancy
+	}
+	return false
+}
+
+func (x *OcppHandover) GetProfileDoubtEpoch() uint64 {
+	if x != nil {
+		return x.ProfileDoubtEpoch
+	}
+	return 0
 }
 
 // OcppSessionRecord lets a Session outlast its connection. Times are Unix microseconds.
@@ -1620,7 +1638,7 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x12stores_two_periods\x18C \x01(\bR\x10storesTwoPeriodsB\x10\n" +
 	"\x0e_measured_ampsB\x11\n" +
 	"\x0f_scheduled_ampsB\x12\n" +
-	"\x10_scheduled_watts\"\xea\a\n" +
+	"\x10_scheduled_watts\"\xc7\b\n" +
 	"\fOcppHandover\x12>\n" +
 	"\arunning\x18\x01 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\arunning\x12F\n" +
 	"\vinterrupted\x18\x02 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\vinterrupted\x12!\n" +
@@ -1644,7 +1662,9 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x0emay_lack_lease\x18\x15 \x01(\bR\fmayLackLease\x12B\n" +
 	"\bsessions\x18\x16 \x03(\v2&.ampgrant.charger.v1.OcppSessionRecordR\bsessions\x125\n" +
 	"\x17applies_only_level_zero\x18\x17 \x01(\bR\x14appliesOnlyLevelZero\x12'\n" +
-	"\x0fcleared_purpose\x18\x18 \x01(\tR\x0eclearedPurposeJ\x04\b\x03\x10\x04J\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\b\x12\x10\x13\"\xd6\x03\n" +
+	"\x0fcleared_purpose\x18\x18 \x01(\tR\x0eclearedPurpose\x12+\n" +
+	"\x11reports_occupancy\x18\x19 \x01(\bR\x10reportsOccupancy\x12.\n" +
+	"\x13profile_doubt_epoch\x18\x1a \x01(\x04R\x11profileDoubtEpochJ\x04\b\x03\x10\x04J\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\b\x12\x10\x13\"\xd6\x03\n" +
 	"\x11OcppSessionRecord\x12\x1b\n" +
 	"\toutlet_id\x18\x01 \x01(\x05R\boutletId\x126\n" +
 	"\asession\x18\x02 \x01(\v2\x1c.ampgrant.charger.v1.SessionR\asession\x12C\n" +

@@ -182,6 +182,8 @@ func (m *OcppHandover) CloneVT() *OcppHandover {
 	r.MayLackLease = m.MayLackLease
 	r.AppliesOnlyLevelZero = m.AppliesOnlyLevelZero
 	r.ClearedPurpose = m.ClearedPurpose
+	r.ReportsOccupancy = m.ReportsOccupancy
+	r.ProfileDoubtEpoch = m.ProfileDoubtEpoch
 	if rhs := m.Running; rhs != nil {
 		tmpContainer := make([]*OcppTransaction, len(rhs))
 		for k, v := range rhs {
@@ -782,6 +784,12 @@ func (this *OcppHandover) EqualVT(that *OcppHandover) bool {
 		return false
 	}
 	if this.ClearedPurpose != that.ClearedPurpose {
+		return false
+	}
+	if this.ReportsOccupancy != that.ReportsOccupancy {
+		return false
+	}
+	if this.ProfileDoubtEpoch != that.ProfileDoubtEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1682,6 +1690,25 @@ func (m *OcppHandover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ProfileDoubtEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProfileDoubtEpoch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.ReportsOccupancy {
+		i--
+		if m.ReportsOccupancy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
 	}
 	if len(m.ClearedPurpose) > 0 {
 		i -= len(m.ClearedPurpose)
@@ -2691,6 +2718,12 @@ func (m *OcppHandover) SizeVT() (n int) {
 	l = len(m.ClearedPurpose)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReportsOccupancy {
+		n += 3
+	}
+	if m.ProfileDoubtEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProfileDoubtEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5173,6 +5206,45 @@ func (m *OcppHandover) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClearedPurpose = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportsOccupancy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReportsOccupancy = bool(v != 0)
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProfileDoubtEpoch", wireType)
+			}
+			m.ProfileDoubtEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProfileDoubtEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -101,8 +101,9 @@ func GetTicket(request []byte) []byte {
 // Session is one end of a session. Seal and Open may run at the same time, but
 // neither with itself.
 type Session struct {
-	id   ID
-	aead cipher.AEAD
+	id ID
+	// key is expanded for each datagram. A cipher takes 768 bytes, and an idle session has two datagrams in 25 s.
+	key [KeyBytes]byte
 	// The nonces end in the latest counter of each direction.
 	sentNonce, receivedNonce [12]byte
 	receivedCounter          uint32
@@ -113,18 +114,21 @@ func newSession(id ID, ticketKey, salt []byte, isGateway bool) (*Session, error)
 	if err != nil {
 		return nil, err
 	}
-	block, err := aes.NewCipher(key)
-	if err != nil {
-		return nil, err
-	}
-	session := &Session{id: id}
+	session := &Session{id: id, key: [KeyBytes]byte(key)}
 	if isGateway {
 		session.sentNonce[0] = 1
 	} else {
 		session.receivedNonce[0] = 1
 	}
-	session.aead, err = cipher.NewGCM(block)
-	return session, err
+	return session, nil
+}
+
+func (s *Session) newAEAD() (cipher.AEAD, error) {
+	block, err := aes.NewCipher(s.key[:])
+	if err != nil {
+		return nil, err
+	}
+	return cipher.NewGCM(block)
 }
 
 // AcceptRequest returns the gateway's end of a session, and the answer to request.
@@ -175,14 +179,18 @@ func (s *Session) appendSealed(datagram []byte, message frame.Message) ([]byte, 
 	if counter == math.MaxUint32 {
 		return nil, ErrExhausted
 	}
+	aead, err := s.newAEAD()
+	if err != nil {
+		return nil, err
+	}
 	binary.BigEndian.PutUint32(counterField, counter+1)
 	datagram = append(datagram, counterField...)
 	start, end := len(datagram), len(datagram)+message.SizeVT()
-	datagram = slices.Grow(datagram, end-start+s.aead.Overhead())[:end]
+	datagram = slices.Grow(datagram, end-start+aead.Overhead())[:end]
 	if _, err := message.MarshalToSizedBufferVT(datagram[start:]); err != nil {
 		return nil, err
 	}
-	sealed := s.aead.Seal(datagram[start:start], s.sentNonce[:], datagram[start:], datagram[:start])
+	sealed := aead.Seal(datagram[start:start], s.sentNonce[:], datagram[start:], datagram[:start])
 	return datagram[:start+len(sealed)], nil
 }
 
@@ -201,8 +209,12 @@ func (s *Session) openSealed(datagram []byte, counterOffset int) ([]byte, error)
 	if counter <= s.receivedCounter {
 		return nil, ErrInvalid
 	}
+	aead, err := s.newAEAD()
+	if err != nil {
+		return nil, err
+	}
 	copy(s.receivedNonce[len(s.receivedNonce)-counterBytes:], datagram[counterOffset:start])
-	payload, err := s.aead.Open(datagram[start:start], s.receivedNonce[:], datagram[start:], datagram[:start])
+	payload, err := aead.Open(datagram[start:start], s.receivedNonce[:], datagram[start:], datagram[:start])
 	if err != nil {
 		return nil, ErrInvalid
 	}

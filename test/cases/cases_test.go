@@ -66,6 +66,7 @@ func readFixedBugs(t *testing.T) map[string][]string {
 		fields := strings.Fields(line)
 		require.NotEmpty(t, fields)
 		require.FileExists(t, "scripts/"+fields[0]+".py")
+		require.NotContains(t, argumentsByName, fields[0], "a second line would replace the first")
 		argumentsByName[fields[0]] = fields[1:]
 	}
 	return argumentsByName

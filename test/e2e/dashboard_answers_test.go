@@ -166,7 +166,7 @@ func TestDashboardRemovesMessagesThatNoLongerHold(t *testing.T) {
 	t.Parallel()
 	b := startBrowser(t)
 	c := startUnverifiedCluster(t, newDepot("north", 40, "van-7"))
-	c.runCLI("rule set first --tier utility --depot north --max-amps 30")
+	c.putReportedCap()
 	b.openDashboard(c, c.APIURL)
 	b.typeText("filter", "van-7")
 	b.waitForText("#charger-match", "Charger van-7 is in depot north")

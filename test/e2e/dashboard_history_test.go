@@ -19,6 +19,13 @@ func (b *browser) captureDownloads() {
 	}`)
 }
 
+// putReportedCap saves the rule "first" and waits for its owner's report, which is due every 2 s.
+// The history has no interval before that, and its view loads only on request.
+func (c *testCluster) putReportedCap() {
+	c.runCLI("rule set first --tier utility --depot north --max-amps 30")
+	c.waitForOutput("rule history first", "Active: 1 rule in 1 depot")
+}
+
 func TestDashboardLeadsTheHistoryWithItsLongestExcessAndPagesTheRest(t *testing.T) {
 	t.Parallel()
 	b := startBrowser(t)
@@ -65,7 +72,7 @@ func TestDashboardLeadsTheHistoryWithItsLongestExcessAndPagesTheRest(t *testing.
 func TestDashboardNeverShowsOrExportsTheHistoryOfAnotherQuery(t *testing.T) {
 	t.Parallel()
 	c := startUnverifiedCluster(t, newDepot("north", 40, "a"))
-	c.runCLI("rule set first --tier utility --depot north --max-amps 30")
+	c.putReportedCap()
 	proxy := startProxy(t, c.APIURL)
 	b := startBrowser(t)
 	b.openDashboard(c, proxy.URL)

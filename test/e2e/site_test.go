@@ -3,6 +3,7 @@ package e2e
 import (
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -20,7 +22,9 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/node/nodetest"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/accounting"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	ocppcsms "github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/csms"
 	"github.com/veltra-depots/ampgrant/internal/testbed/bench"
 	"github.com/veltra-depots/ampgrant/internal/testbed/history"
 	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
@@ -111,6 +115,75 @@ func TestSiteReallocatesThroughAnOutage(t *testing.T) {
 	c.waitForOutput("sessions", `late-van`)
 	receiver.waitForEvents("vehicle.plugged b", "vehicle.unplugged a", "rule.enforced cap")
 	assert.Regexp(t, `site-north +north +yes +yes`, c.runCLI("cluster status"))
+}
+
+func TestOfflineSiteFollowsTheVehiclesOfAChargerWhoseStopWaits(t *testing.T) {
+	t.Parallel()
+	depot := newSiteDepot("a", "b", "van")
+	useOCPP(depot, 2, leased)
+	c := startSiteCluster(t, localcluster.Config{HistoryDirectory: t.TempDir()}, depot)
+	c.plug("a", "b", "van")
+	c.waitForSessions("running 0", "running 0", "running 0")
+	require.EqualValues(t, codec.Version201, c.getCharger("van").OCPPVersion)
+
+	c.recordMarker(history.MarkerFaultStart)
+	c.cutUplink()
+	c.waitForLimits(limits{"a": 20, "b": 20, "van": 20})
+	c.patchCharger("van", object{"demand_max_amps": 0})
+	time.Sleep(2*ocppcsms.ErrorDelay + time.Second) // By then it hides its vehicles.
+	c.waitForLimits(limits{"a": 30, "b": 30})
+	c.plug("van")
+	c.waitForLimits(limits{"a": 20, "b": 20, "van": 20})
+}
+
+// waitForSpool returns once the site has at least minBytes of reports, all on its disk.
+func (c *siteCluster) waitForSpool(minBytes float64) (sizeBytes float64) {
+	c.t.Helper()
+	waitUntil(c.t, func() (err error) {
+		sizeBytes, err = c.site.ReadMetric(c.t.Context(), "ampgrant_site_spool_bytes")
+		unsavedCount, countErr := c.site.ReadMetric(c.t.Context(), "ampgrant_site_spool_unsaved_reports")
+		if err = errors.Join(err, countErr); err == nil && (sizeBytes < minBytes || unsavedCount > 0) {
+			err = fmt.Errorf("the spool has %v bytes and %v unsaved reports, expected at least %v and 0", sizeBytes, unsavedCount, minBytes)
+		}
+		return err
+	})
+	return sizeBytes
+}
+
+func TestSiteKeepsItsRecordsThroughARestartInAnOutage(t *testing.T) {
+	t.Parallel()
+	c := startSiteCluster(t, localcluster.Config{}, newSiteDepot("a"))
+	receiver := &eventReceiver{t: t}
+	webhook := httptest.NewServer(receiver)
+	defer webhook.Close()
+	defer c.startWebhookRelay(webhook.URL, filepath.Join(t.TempDir(), "cursor"))()
+	c.plug("a")
+	c.waitForSessions("running 0")
+	receiver.waitForEvents("vehicle.plugged a")
+
+	repair := c.cutUplink()
+	var sizeBytes float64
+	for _, change := range []object{{"session_energy_wh": 2500, "demand_max_amps": 0}, {"session_energy_wh": 0, "demand_max_amps": maxAmps}} {
+		c.patchCharger("a", change)
+		time.Sleep(2 * accounting.CollectionPeriod) // A report from before the change could pass for its own.
+		sizeBytes = c.waitForSpool(sizeBytes + 1)
+	}
+	for _, stop := range []func() error{c.site.Kill, c.site.Terminate} {
+		require.NoError(t, stop())
+		require.NoError(t, c.site.Start())
+		c.waitForSpool(sizeBytes)
+	}
+
+	repair()
+	c.waitForLimits(limits{"a": maxAmps})
+	c.patchCharger("a", object{"session_energy_wh": 4000})
+	c.patchCharger("a", object{"demand_max_amps": 0})
+	c.waitForSessions("finished 2500", "finished 4000")
+	c.patchCharger("a", object{"connector_fault": "GroundFailure"})
+	receiver.waitForEvents("charger.faulted a GroundFailure")
+	assert.Equal(t, 2, receiver.countEvents("vehicle.plugged a"))
+	assert.Equal(t, 2, receiver.countEvents("vehicle.unplugged a"))
+	assert.Contains(t, c.runCLI("energy north"), "the chargers of north reported 6.5 kWh")
 }
 
 func TestSiteTakesAndReturnsItsDepot(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -47,8 +46,14 @@ func readPinnedSchedules(t *testing.T, path string) (schedules []pinnedSchedule)
 func checkPinnedSchedulesPass(t *testing.T, path string) {
 	t.Parallel()
 	for _, pinned := range readPinnedSchedules(t, path) {
-		_, violation := Run(pinned.options)
-		assert.Nil(t, violation, "seed %s", pinned.name)
+		checkPinnedSchedule(t, pinned)
+	}
+}
+
+// checkPinnedSchedule follows -properties and reports a violation as checkSchedules does, which TestMutationsAreCaught relies on.
+func checkPinnedSchedule(t *testing.T, pinned pinnedSchedule) {
+	if _, violation := Run(completeOptions(pinned.options, pinned.options.Seed)); violation != nil {
+		t.Errorf("%s: %v", pinned.name, violation)
 	}
 }
 
@@ -69,7 +74,6 @@ func TestCounterexamplesOfKnownFaultsAreSafe(t *testing.T) {
 	t.Parallel()
 	for _, pinned := range readPinnedSchedules(t, "testdata/safe_seeds.txt") {
 		pinned.options.Properties = safetyProperties
-		_, violation := Run(pinned.options)
-		assert.Nil(t, violation, "seed %s", pinned.name)
+		checkPinnedSchedule(t, pinned)
 	}
 }

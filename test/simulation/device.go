@@ -24,6 +24,8 @@ type device struct {
 	key    string
 	stored charger.Persistent
 	demand charger.Demand
+	// omitsStepList is set for firmware that follows steps, and is from before Status.lists_steps.
+	omitsStepList bool
 	// lacksSteps is set for firmware from before S14, and linkDelay for a slow link, each way.
 	lacksSteps    bool
 	linkDelay     time.Duration
@@ -224,6 +226,10 @@ func (d *device) connect() {
 		d.disconnect(maxReconnectDelay)
 		return
 	}
+	d.connectTo(g)
+}
+
+func (d *device) connectTo(g *gateway) {
 	if d.connection = g.accept(d); d.paths != nil {
 		d.paths.HandleConnect(d.readClock(), g.getIndex()%gatewayCount)
 		if !g.isOfSite() {
@@ -261,6 +267,9 @@ func (d *device) closeConnection(downtime time.Duration) {
 }
 
 func (d *device) sendStatus(status *chargerpb.Status) {
+	if d.omitsStepList {
+		status.ListsSteps, status.Steps = false, nil
+	}
 	if status.SupportsSteps = !d.lacksSteps; d.HasOverdraw {
 		status.MeasuredAmps = new(d.measureCurrent())
 		d.addPower(d, status)
@@ -338,7 +347,7 @@ func (d *device) handleFrame(frame *chargerpb.Downlink) {
 		d.observation.grantReceivedAt = d.now
 		d.performActions(d.logic.HandleGrant(d.readClock(), d.decodeGrant(frame.Grant)))
 	} else {
-		d.performActions(d.logic.HandleFence(d.readClock(), frame.Fence))
+		d.performActions(d.logic.HandleFence(d.readClock(), d.decodeFence(frame.Fence)))
 	}
 }
 
@@ -347,12 +356,14 @@ func (d *device) newHello(requestsStandby bool) *chargerpb.Hello {
 	hello := charger.NewHello(d.slot.id, requestsStandby)
 	if !d.declaresCapabilities() {
 		hello.Capabilities = nil
+	} else if !d.options.HasTakeovers {
+		hello.Capabilities = slices.DeleteFunc(hello.Capabilities, func(c chargerpb.Capability) bool { return c == chargerpb.Capability_CAPABILITY_TAKEOVER })
 	}
 	return hello
 }
 
 func (d *device) declaresCapabilities() bool {
-	return !d.lacksSteps && slices.Index(d.devices, d)%4 != 1
+	return !d.lacksSteps && (slices.Index(d.devices, d)%4 != 1 || d.declaresEverything)
 }
 
 // decodeGrant drops the fields that old firmware does not know.

@@ -36,7 +36,8 @@
 //     and a secured one from its start. Once the store knows that a charger ignores its limits, only later
 //     reports count, and they must include its maximum. Nothing rises after a restore. An error that all clocks
 //     share after a reboot of all stores leaves only the ratings and the caps without a schedule. After a correction, a secured
-//     cap or total holds from its start by the slower of the two clocks.
+//     cap or total holds from its start by the slower of the two clocks. A restore withdraws every report on a scheduled
+//     cap or a total. Only two sequences require a cap that was secured before it to hold.
 //   - P3 (every event): A device's rule version never decreases, across reboots too.
 //   - P5 (every event): 30 s after its last delivered Status or the store's last confirmation, a device
 //     is at its fallback. No reboot raises a limit.
@@ -79,6 +80,11 @@
 //   - P4 (TestSiteOutageSchedules): Through an outage of minutes, each charger holds exactly its reference target under those limits,
 //     by the site's latest plan. An arriving vehicle gets current within 1 s, plus two answers of the slowest charger, and 2 s beside OCPP chargers.
 //   - P8 (the same): A vehicle that has room both online and offline never stops while the link flaps, fails or returns.
+//
+// Only the TestSiteTakeover tests have firmware that can be taken over. Most force a takeover on a site that still runs, and then move and
+// reboot chargers between the two owners. The offline limits must hold for both together. In a depot that is taken over,
+// only TestSiteTakeoverDeathSchedules checks P4, and only if all of its chargers can be taken over. The other
+// schedules check P8 there only while no charger counts at its maximum for the site, and no offline limit can bind.
 //
 // # Edit schedules
 //

@@ -58,8 +58,8 @@ func (c *meteredConnector) advance(clock int64) {
 	}
 }
 
-// runEnergySchedule has takeovers if hasFaults is set. The former owner's last reports are lost, or arrive late and repeatedly.
-func runEnergySchedule(t *testing.T, seed uint64, hasFaults bool) (truth *meteredConnector, intervals, sessions *wire.EnergyPage) {
+// runEnergySchedule has takeovers from firstFaultStep on, if hasFaults is set. The former owner's last reports are lost, or arrive late and repeatedly.
+func runEnergySchedule(t *testing.T, seed uint64, hasFaults bool, firstFaultStep int64, endsIdle bool) (truth *meteredConnector, intervals, sessions *wire.EnergyPage) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	truth = &meteredConnector{random: random, reported: chargerpb.Connector{Id: 1, RegisterWh: new(int64(70_000))}, stepWh: maxStepWh, intervalWh: map[int64]int64{}}
 	store, collector, epoch := &kv.Memory{}, &accounting.Collector{}, uint64(1)
@@ -69,20 +69,20 @@ func runEnergySchedule(t *testing.T, seed uint64, hasFaults bool) (truth *metere
 		require.NoError(t, energy.Apply(store, energy.DefaultRetention, report))
 	}
 	isStoreDown, isOffline := false, false
-	for step := int64(1); step <= energyStepCount || truth.reported.Session == nil; step++ {
+	for step := int64(1); step <= energyStepCount || (truth.reported.Session == nil) != endsIdle; step++ {
 		clock, isLast := step*energyStep.Microseconds(), step >= energyStepCount
 		truth.advance(clock)
 		isStoreDown = !isLast && isStoreDown != (random.IntN(400) == 0)
-		isOffline = hasFaults && step > 1500 && !isLast && isOffline != (random.IntN(300) == 0)
+		isOffline = hasFaults && step >= firstFaultStep && !isLast && isOffline != (random.IntN(300) == 0)
 		now := unit.Instant(time.Duration(step) * energyStep)
 		if !isOffline {
 			status := &chargerpb.Status{BootId: 1, Clock: clock, Connectors: []*chargerpb.Connector{truth.reported.CloneVT()}}
 			collector.RecordStatus(now, accounting.Charger{ID: "c1", MaxWatts: 22_000}, status, func([]byte) string { return "" })
 		}
-		mode, isTakeover := accounting.Periodic, hasFaults && step > 1500 && !isLast && random.IntN(100) == 0
+		mode, isTakeover := accounting.Periodic, hasFaults && step >= firstFaultStep && !isLast && random.IntN(100) == 0
 		if isTakeover || isLast {
 			mode = accounting.Final
-		} else if isStoreDown && (!hasFaults || step > 1500) {
+		} else if isStoreDown && (!hasFaults || step >= firstFaultStep) {
 			mode = accounting.Deferred
 		}
 		if report := collector.Collect(accounting.Sample{Now: now, StoreTime: unit.StoreTime(energyOrigin + clock)}, mode); report != nil {
@@ -111,7 +111,7 @@ func runEnergySchedule(t *testing.T, seed uint64, hasFaults bool) (truth *metere
 
 func TestEnergyRecordsAreExactThroughOutagesOfTheRecordStore(t *testing.T) {
 	for seed := range uint64(50) {
-		truth, intervals, sessions := runEnergySchedule(t, seed, false)
+		truth, intervals, sessions := runEnergySchedule(t, seed, false, 0, false)
 		for _, interval := range intervals.Intervals {
 			require.Equal(t, truth.intervalWh[interval.Start], interval.Amount.GetEnergyWh(), "seed %d at %v", seed, time.UnixMicro(interval.Start).UTC())
 			delete(truth.intervalWh, interval.Start)
@@ -128,8 +128,21 @@ func TestEnergyRecordsAreExactThroughOutagesOfTheRecordStore(t *testing.T) {
 }
 
 func TestTakeoversLoseAndDoubleNoEnergy(t *testing.T) {
+	checkEnergyThroughFaults(t, 1501, false)
+}
+
+// The store has only the connector's first Status before the faults begin.
+func TestFaultsOfANewConnectorLoseAndDoubleNoEnergy(t *testing.T) {
+	checkEnergyThroughFaults(t, 2, false)
+}
+
+func TestEnergyOfAnIdleConnectorIsComplete(t *testing.T) {
+	checkEnergyThroughFaults(t, 2, true)
+}
+
+func checkEnergyThroughFaults(t *testing.T, firstFaultStep int64, endsIdle bool) {
 	for seed := range uint64(300) {
-		truth, intervals, sessions := runEnergySchedule(t, seed, true)
+		truth, intervals, sessions := runEnergySchedule(t, seed, true, firstFaultStep, endsIdle)
 		var sumWh int64
 		for _, interval := range intervals.Intervals {
 			sumWh += interval.Amount.GetEnergyWh()
@@ -143,4 +156,31 @@ func TestTakeoversLoseAndDoubleNoEnergy(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A new connector reports its register while idle, and is then cut off for two sessions of 5,000 Wh, of which it keeps the second.
+func TestRegisterCountsAnUnreportedFirstSession(t *testing.T) {
+	hour := time.Hour.Microseconds()
+	store, collector := &kv.Memory{}, &accounting.Collector{}
+	for _, connector := range []*chargerpb.Connector{
+		{Id: 1, RegisterWh: new(int64(70_000)), RegisterSampledAt: hour},
+		{
+			Id: 1, RegisterWh: new(int64(80_000)), RegisterSampledAt: 5 * hour, Session: &chargerpb.Session{Id: 3, StartedAt: 5 * hour, SampledAt: 5 * hour},
+			EndedSessions: []*chargerpb.Session{{Id: 2, StartedAt: 3 * hour, EndedAt: 4 * hour, EnergyWh: 5000}},
+		},
+	} {
+		clock := connector.RegisterSampledAt
+		now, status := unit.Instant(time.Duration(clock)*time.Microsecond), &chargerpb.Status{BootId: 1, Clock: clock, Connectors: []*chargerpb.Connector{connector}}
+		collector.RecordStatus(now, accounting.Charger{ID: "c1", MaxWatts: 22_000}, status, func([]byte) string { return "" })
+		report := collector.Collect(accounting.Sample{Now: now, StoreTime: unit.StoreTime(energyOrigin + clock)}, accounting.Final)
+		report.DepotId, report.Epoch, report.Context = "north", 1, &wire.DepotContext{TimeZone: "UTC"}
+		require.NoError(t, energy.Apply(store, energy.DefaultRetention, report))
+	}
+	page, err := energy.ReadPage(store, &wire.EnergyQuery{Kind: wire.EnergyQuery_KIND_INTERVALS, DepotId: "north", Until: 2 * energyOrigin, Limit: energy.MaxPageCount})
+	require.NoError(t, err)
+	var sumWh int64
+	for _, interval := range page.Intervals {
+		sumWh += interval.Amount.GetEnergyWh()
+	}
+	require.EqualValues(t, 10_000, sumWh)
 }

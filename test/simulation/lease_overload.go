@@ -108,7 +108,17 @@ func (w *world) runLeaseOverloadWithoutTrust() {
 	})
 	w.settleQuirks()
 	w.mustKeepQuirkCap = true
-	if w.runUntil(w.now + steadyDuration); w.sumQuirkDraw() == 0 {
+	w.runUntil(w.now + steadyDuration)
+	// Neither a new owner nor a new connection knows what a station draws.
+	w.forceTakeover()
+	w.runUntil(w.now + time.Minute)
+	for _, s := range w.stations {
+		s.cutOff(w.now, w.now+w.drawDuration(0, time.Minute))
+	}
+	if w.drawBool(0.5) {
+		w.forceTakeover()
+	}
+	if w.runUntil(w.now + time.Minute + w.getConvergenceTimeout()); w.sumQuirkDraw() == 0 {
 		w.oracle.recordViolation(PropertyConvergence, "no vehicle charges, although the rating has room")
 	}
 }

@@ -68,7 +68,7 @@ var mutations = []mutation{
 		{chargerFile, "isNewer := ", "isNewer := true || "},
 	}},
 	{"S2 limit is reported before it is in force", []edit{
-		{chargerFile, "c.persistent.BootID, c.inForce)", "c.persistent.BootID, c.predictTerms(now+c.applyDelayMicros))"},
+		{chargerFile, "&c.persistent, c.inForce)", "&c.persistent, c.predictTerms(now+c.applyDelayMicros))"},
 	}},
 	{"S3 fallback exceeds the limit", []edit{
 		{grantFile, "c.getHighestFallback(), limitAmps, c.usable.FallbackAmps, ", "c.getHighestFallback(), "},
@@ -160,7 +160,7 @@ var mutations = []mutation{
 		{authorityFile, "Reservation{Profile: r.ceiling,", "Reservation{Profile: ledger.Profile{Steps: r.ceiling.Steps},"},
 	}},
 	{"S8 report from before the fence is accepted", []edit{
-		{nativeFile, "case !isFenced && hasOwnEpoch:", "case !isFenced && status != nil:"},
+		{nativeFile, "case !isFenced && hasOwnEpoch &&", "case !isFenced && status != nil &&"},
 	}},
 	{"S9 new owner starts from an older revision", []edit{
 		{depotFile, "owner, s.revision, s.revision, 0", "owner, s.revision, max(depot.Epoch, 1), 0"},
@@ -168,7 +168,7 @@ var mutations = []mutation{
 	{"S9 former owner sees later rule changes", []edit{
 		{"internal/store/core/fleet/depot.go", "type Depot struct {", "type Depot struct { FormerOwner *Controller; FormerEpoch uint64"},
 		{depotFile, "\t\ts.revokeDepot(depot)", "depot.FormerOwner, depot.FormerEpoch = depot.Owner, depot.Epoch"},
-		{effectsFile, "depot.LatestRuleUpdate = depot.NewUpdate()", `depot.LatestRuleUpdate = depot.NewUpdate()
+		{effectsFile, "depot.LatestRuleUpdate = s.slabs.newUpdate(depot)", `depot.LatestRuleUpdate = s.slabs.newUpdate(depot)
 			s.effects.addDepotUpdate(depot.FormerOwner, &wire.DepotUpdate{DepotId: depot.ID, Epoch: depot.FormerEpoch, Revision: s.revision})`},
 	}},
 	{"S10 restarted controller keeps its epochs", []edit{

@@ -54,6 +54,9 @@ var directedMutations = []directedMutation{
 	{selectSequence("return of a retired device after a restore"), mutation{"S15 retired device frees the current of a lost replacement", []edit{
 		{replacementFile, "if c.config.MayBeReplaced &&", "if false &&"},
 	}}},
+	{selectSequence("addition to a depot held for another"), mutation{"S15 earlier evidence covers an added charger", []edit{
+		{restoreHoldsFile, "if home == nil && s.getHold(edit.ID).GetIsVerified() {", "if false {"},
+	}}},
 	{selectSequence("restore that loses an increase"), mutation{"S7 restore trusts the ceilings of the backup", []edit{
 		{worstCaseFile, "max(r.LimitCeilingAmps, config.MaxAmps)", "r.LimitCeilingAmps"},
 	}}},
@@ -79,6 +82,9 @@ var directedMutations = []directedMutation{
 	}}},
 	{selectSequence("restore that loses a secured cap"), mutation{"S15 lease is renewed past the start of a lost cap", []edit{
 		{restoreHoldsFile, "LostCaps = s.getLostCaps(depotID)", "LostCaps = nil"},
+	}}},
+	{selectSequence("restore before a secured cap"), mutation{"S15 raised ceiling is a claim at a scheduled start", []edit{
+		{worstCaseFile, "r.hasUnknownSteps = true", ""},
 	}}},
 	{selectSequence("restore that loses a secured cap"), mutation{"S15 witness omits a lost cap", []edit{
 		{"internal/controller/core/reconciler/witness.go", "if !rule.HasCap() ||", "if true ||"},
@@ -138,6 +144,9 @@ var directedMutations = []directedMutation{
 	}}},
 	{selectSequence("failed writes around a restore"), mutation{"O6 no temporary guard after a restore", []edit{
 		{sessionGrantFile, "s.grants.mayLackLease && grant.Ocpp.RequiresGuard", "false"},
+	}}},
+	{selectSequence("dead connections at a restore"), mutation{"O6 a connection from before a restore ends the doubt about the profiles", []edit{
+		{"internal/controller/core/delivery/ocpp_trust.go", "knownEpoch < stored.ProfileDoubtEpoch", "knownEpoch < 0"},
 	}}},
 	{[]string{"-run", "^TestTemporaryGuardStrandsNoVehicle$"}, mutation{"O6 only a setup removes the temporary guard", []edit{
 		{"internal/gateway/core/ocpp/session.go", "s.stepTemporaryGuard(now)", ""},

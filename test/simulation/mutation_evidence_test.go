@@ -14,8 +14,25 @@ func selectEvidence(name string) []string {
 	return []string{"-run", "^TestEvidenceSequences$/^" + strings.ReplaceAll(name, " ", "_") + "$"}
 }
 
+func selectRegression(name string) []string {
+	return []string{"-run", "^TestRegressions$/^" + strings.ReplaceAll(name, " ", "_") + "$"}
+}
+
 // evidenceMutations let status or the cap history claim more than the owner knows.
 var evidenceMutations = []directedMutation{
+	{selectRegression("takeover after two meters have stopped"), mutation{"S17 successor dates a stale reading only by the latest one", []edit{
+		{readingsFile, "s.awaitsClock = true", ""},
+	}}},
+	{[]string{"-run", "^TestFixedCounterexamples$"}, mutation{"admission step counts as ahead by a delayed anchor", []edit{
+		{"internal/controller/core/delivery/native_grants.go", "{n.lease.anchor, n.lease.stepAnchor}", "{n.lease.anchor}"},
+	}}},
+	{selectRegression("grants after a stall before a start"), mutation{"S14 confirmation before a stall dates a later lease", []edit{
+		{"internal/controller/core/storeclock/stalls.go", "if p.confirmedAt > since {", "if true {"},
+		removeAssertions,
+	}}},
+	{selectRegression("samples of 0 A during refusals"), mutation{"admission samples of 0 A under an unknown limit count as unusable", []edit{
+		{"internal/gateway/core/ocpp/metering/meter.go", "isLimitUnknown && amps == 0", "isLimitUnknown && false"},
+	}}},
 	{selectEvidence("cut during a slow commit"), mutation{"history judges a change from its arrival", []edit{
 		{ownerChangesFile, "date != 0 && age > 0 {", "date != 0 && age > 0 && false {"},
 	}}},

@@ -58,10 +58,14 @@ var leaseOverloadMutations = []directedMutation{
 		{"internal/controller/core/delivery/ocpp_admission.go", "if r.Layout.HasLeaseOverload {", "if false {"},
 	}}},
 	{[]string{"-run", "^TestChargersWithoutTrustGetNoLeaseOverload$"}, mutation{"S17 charger without trust rises into a lease overload", []edit{
-		{"internal/controller/core/delivery/ocpp_admission.go", "r.boundUnleasedIncreases()", ""},
+		{"internal/controller/core/authority/grant.go", "a.layout.HasLeaseOverload && !c.IsTrusted()", "false"},
+	}}},
+	{selectLeaseOverloadOffline, mutation{"P4 fallback shares include a lease overload", []edit{
+		{"internal/controller/core/reconciler/offline.go", "if !r.layout.HasLeaseOverload {", "if true {"},
 	}}},
 	{selectLeaseOverloadOffline, mutation{"S17 lease overload outlasts the leases", []edit{
 		{"internal/controller/core/authority/lease_overload.go", "if amps <= keptAmps {", "if true {"},
+		{"internal/controller/core/reconciler/offline.go", "if !r.layout.HasLeaseOverload {", "if true {"},
 	}}},
 }
 

@@ -18,7 +18,7 @@ const (
 // ocppMutations remove the rules of docs/ocpp.md. They run on schedules with OCPP chargers.
 var ocppMutations = []mutation{
 	{"O1 grant goes to a connection whose anchor is not confirmed", []edit{
-		{ocppGrantsFile, "\tfrom := o.anchors.confirm(o.depot.Clock.GetAnchorCutoff())\n\tisUsable", "\tfrom := o.anchors.newest\n\tisUsable"},
+		{ocppGrantsFile, "\tfrom := o.anchors.confirm(o.Authority.GetAnchorCutoff())\n\tisUsable", "\tfrom := o.anchors.newest\n\tisUsable"},
 		removeAssertions,
 	}},
 	{"O2 rejection acknowledges", []edit{

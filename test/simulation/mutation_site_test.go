@@ -17,7 +17,7 @@ var (
 	selectSite       = []string{"-run", "^TestSiteSchedules$"}
 	selectSiteOutage = []string{"-run", "^TestSiteOutageSchedules$"}
 	selectNewVehicle = []string{"-run", "^TestEndOfAnOutageStopsNoNewVehicle$"}
-	selectSiteOCPP   = []string{"-run", "^TestSiteOCPPSchedules$"}
+	selectVacancy    = []string{"-run", "^TestDepartureInAnOutageFreesItsShareInOCPP201$"}
 )
 
 func selectSiteSequence(name string) []string {
@@ -37,7 +37,7 @@ var siteMutations = []directedMutation{
 		{siteWriterFile, "LimitAmps: max(own.ceiling.LimitAmps, c.config.MaxAmps),", "LimitAmps: own.ceiling.LimitAmps,"},
 		{siteWriterFile, "min(c.usable.LimitAmps, lowest.limitAmps),", "c.usable.LimitAmps,"},
 	}}},
-	{selectSiteOCPP, mutation{"D2 delegated record of an OCPP charger has the configured fallback", []edit{
+	{selectSiteSequence("closure beside an untrusted clock"), mutation{"D2 delegated record of an OCPP charger has the configured fallback", []edit{
 		{siteWriterFile, "FallbackAmps: max(own.ceiling.FallbackAmps, fallbackAmps),", "FallbackAmps: min(c.config.FallbackAmps, fallbackAmps),"},
 		{siteWriterFile, "min(c.usable.FallbackAmps, lowest.fallbackAmps)", "c.usable.FallbackAmps"},
 	}}},
@@ -54,7 +54,7 @@ var siteMutations = []directedMutation{
 		{siteFile, " || s.isOffline && r.clock.GetAnchorCutoff() > confirmedAt)", ")"},
 	}}},
 	{selectSite, mutation{"D4 configured fallback ignores the offline limit", []edit{
-		{fallbacksFile, " || c.authority.site != nil && c.authority.layout.OfflineLimits != nil", ""},
+		{fallbacksFile, " || c.authority.HasOpenDelegation() && c.authority.layout.OfflineLimits != nil", ""},
 	}}},
 	{selectSite, mutation{"D6 site releases a lease early", []edit{
 		{siteClockFile, "c.localAt = now + 1", "c.localAt = now.Add(2 * time.Second)"},
@@ -81,8 +81,10 @@ var siteMutations = []directedMutation{
 	{selectSite, mutation{"D10 site starts no cap without the store", []edit{
 		{siteScheduleFile, "started = append(started, rule)", ""},
 	}}},
+	// Either of the two clauses keeps the steps.
 	{selectSiteSequence("late confirmation before a secured cap"), mutation{"D10 cap loses its steps when it starts early", []edit{
 		{siteScheduleFile, " && !r.hasStartBetween(rule, r.clock.GetPassedTime(), r.getLatestTime()) {", " {"},
+		{"internal/controller/core/authority/horizons.go", "> max(a.clock.GetLatestStoreTime(now), a.clock.GetPassedTime()) ||", "> a.clock.GetPassedTime() ||"},
 	}}},
 	{[]string{"-run", "^TestFixedCounterexamples$"}, mutation{"D10 cap that is scheduled again waits for its horizon", []edit{
 		{siteScheduleFile, "r.schedule.nextPlanAt, r.schedule.nextSharedPlanAt = unit.DistantPast, unit.DistantPast", ""},
@@ -99,6 +101,12 @@ var siteMutations = []directedMutation{
 	{selectSiteSequence("closure just before a secured cap"), mutation{"D10 successor repeats a limit from before an unknown step", []edit{
 		{siteAuthorityFile, "a.unknownSteps.hasStartPassed = true", ""},
 	}}},
+	{selectSiteSequence("late answers to a successor at a start"), mutation{"D10 successor undoes its own first step", []edit{
+		{siteAuthorityFile, "case c.held.followsSite && len(", "case false && len("},
+	}}},
+	{selectSiteSequence("overdraw beside a reading in an outage"), mutation{"D2 unstored overdraw frees a worst-case share", []edit{
+		{siteAuthorityFile, "c.isOverdrawing && !c.isOverdrawStored", "false"},
+	}}},
 	{selectSiteSequence("restore from before a delegation"), mutation{"D11 restore forgets a delegation", []edit{
 		{sitesFile, "if d.Delegation == nil && !d.AllowsSite() {", "if d.Delegation == nil {"},
 	}}},
@@ -108,8 +116,17 @@ var siteMutations = []directedMutation{
 	{selectSiteSequence("isolation during an outage"), mutation{"D11 isolation of a delegated charger", []edit{
 		{"internal/store/core/state/drain.go", "refusal == nil && target.Depot.Records[index].IsDelegated", "false"},
 	}}},
-	{selectSiteSequence("overdraw above the rating under a total"), mutation{"D12 clamped report proves a total", []edit{
+	{selectSiteSequence("overdraw without confirmations under a total"), mutation{"D9 report stands while the site cannot measure", []edit{
+		{"internal/controller/core/reconciler/totals.go", "r.setBudgetReport(withdrawalReport)\n\t\treturn", "return"},
+	}}},
+	{selectSiteSequence("reboot after a drain before an outage"), mutation{"D2 own anchor for a charger that is not delegated", []edit{
+		{siteAuthorityFile, "return c.authority.clock.GetStoreConfirmedAt()\n}", "return c.authority.clock.GetAnchorCutoff()\n}"},
+	}}},
+	{selectSiteSequence("draw above max_amps under a total"), mutation{"D12 clamped report proves a total", []edit{
 		{siteWritesFile, "usage.IsClamped = usage.HeldAmps > maxAmps", ""},
+	}}},
+	{[]string{"-run", "^TestTotalReservesAnOverdrawAboveTheRating$"}, mutation{"P4 total reserves only the rating of a site", []edit{
+		{siteWritesFile, " + d.SumUncontrolledAmps(write.Records)", ""},
 	}}},
 	{selectSiteOutage, mutation{"P4 site ends no cap without the store", []edit{
 		{siteScheduleFile, "scheduleUpdate.ScheduledRules, endedIDs = append(scheduleUpdate.ScheduledRules, rule), append(endedIDs, rule.Id)", ""},
@@ -131,6 +148,21 @@ var siteMutations = []directedMutation{
 	}}},
 	{selectNewVehicle, mutation{"P8 status from a draining queue ends an assumed vehicle", []edit{
 		{"internal/gateway/core/ocpp/observe.go", "s.backlog.hasPassedStatus || s.backlog.isBlocked()", "true"},
+	}}},
+	{[]string{"-run", "^TestSettlingNeighbourDelaysNoOfflineRenewal$"}, mutation{"P8 offline lease waits until a neighbour has settled", []edit{
+		{siteAuthorityFile, "c.account.GetSettledExposureAfter(", "c.account.GetExposureAfter("},
+	}}},
+	{[]string{"-run", "^TestNewTotalStopsNoVehicleForADelegatedFallback$"}, mutation{"P8 new total stops vehicles for a delegated fallback", []edit{
+		{"internal/store/core/totals/demand.go", "if r.IsDelegated && !r.IsOverdrawing {", "if false {"},
+	}}},
+	{selectVacancy, mutation{"P4 blocked OCPP charger is not asked for its vehicles", []edit{
+		{"internal/gateway/core/ocpp/demand.go", "case polled == occupancyVacant:", "case false:"},
+	}}},
+	{selectVacancy, mutation{"P4 blocked OCPP charger is asked only until it is vacant", []edit{
+		{"internal/gateway/core/ocpp/occupancy.go", "case isPolling && !o.isReading", "case isPolling && o.latest != occupancyVacant && !o.isReading"},
+	}}},
+	{[]string{"-run", "^TestAssumedVehicleDisplacesNoOther$"}, mutation{"P8 assumed vehicle displaces a real one", []edit{
+		{"internal/gateway/core/ocpp/demand.go", "IsDemandDoubtful = isAssumed ||", "IsDemandDoubtful = isAssumed && false ||"},
 	}}},
 	{selectSiteOutage, mutation{"P8 offline limits are safety caps", []edit{
 		{siteFile, "rules.TierOperator", "rules.TierSafety"},

@@ -121,7 +121,7 @@ func (w *wiring) listOfflineLimits() (limits [maxDepotCount][circuitCount]int32)
 
 // hasDynamicFallback reports whether the present topology has an offline limit above the device.
 func (d *device) hasDynamicFallback() bool {
-	if !d.options.HasOfflineLimits || d.slot.owner.isSite() {
+	if !d.options.HasOfflineLimits || d.slot.owner.isSite() || d.isTakenOver(d.slot.depotID) {
 		return false
 	}
 	limits := d.site.listOfflineLimits()
@@ -260,6 +260,10 @@ func (w *world) checkKeptCurrent() {
 				if amps := held[depotIndex][circuit][phase]; amps > max(capacityAmps-uncontrolled[depotIndex][circuit][phase], 0) && !isConfigured {
 					w.oracle.reportViolation(PropertyConvergence, "the fallbacks under %s stay at %d A, above its offline limit:%s", circuitIDs[circuit], amps, w.oracle.formatFallbacks())
 				}
+				// The shares may use the overload of max_overload_seconds, but no fallback may.
+				if depotIndex < len(w.site.depots) && w.site.depots[depotIndex].Circuits[circuit].MaxOverloadSeconds > 0 {
+					capacityAmps = min(capacityAmps, w.site.depots[depotIndex].Circuits[circuit].RatingAmps-worstCaseBaseLoad[depotIndex][circuit][phase])
+				}
 				free[depotIndex][circuit][phase] += capacityAmps
 			}
 		}
@@ -269,7 +273,7 @@ func (w *world) checkKeptCurrent() {
 
 // checkUnusedCurrent gives the vehicles what free has left of the offline limits.
 func (w *world) checkUnusedCurrent(free *circuitAmps) {
-	targets, worstCaseShares := w.computeReference(w.computePresentBaseLoad(), nil), w.computeReference(w.computeWorstCaseBaseLoad(), nil)
+	targets, worstCaseShares := w.computeReference(w.computePresentBaseLoad(), nil), w.computeShares(nil)
 	var keptAmps, unusedAmps int32
 	for _, d := range w.listAllDevices() {
 		if d.demand.MaxAmps == 0 || !d.isActive() || !d.hasDynamicFallback() || d.getUncontrolledAmps() > 0 {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
@@ -28,6 +29,29 @@ func TestOfflineEditSchedules(t *testing.T) {
 
 func TestOfflineOCPPSchedules(t *testing.T) {
 	checkSchedules(t, (*scheduleCount+9)/10, testOptions[t.Name()])
+}
+
+// A new connection shows no limit, so none can be renewed before the confirmation (S15). The vehicle still runs on its fallback.
+func TestOCPPChargerThatReconnectsBeforeAConfirmationKeepsItsFallback(t *testing.T) {
+	run := func(w *world) {
+		s := w.stations[0]
+		if s.getConfig().Ocpp.Trust != string(topology.TrustAcknowledged) {
+			return
+		}
+		s.setDemand(ocppMaxAmps)
+		if w.runUntil(w.now + 2*raceDuration); s.charger.GetDrawAmps() == 0 {
+			return
+		}
+		w.takeBackup()
+		w.restoreBackup()
+		s.cutOff(w.now, w.now+time.Second)
+		if w.runUntil(w.now + raceDuration); s.observation.latestGrant.LimitAmps == 0 {
+			w.oracle.reportViolation(PropertyNoStop, "%v is sent 0 A, although no rule or demand has changed", s)
+		}
+	}
+	checkSchedules(t, (*scheduleCount+4)/5, Options{
+		Features: Features{HasOCPP: true}, HasOfflineLimits: true, Properties: safetyProperties + "," + string(PropertyNoStop), runSequence: run,
+	})
 }
 
 // A charger that is disconnected gets no grant that would lower the fallback which its owner remembers (S19).

@@ -121,13 +121,48 @@ func (w *world) runLostScheduledCap() {
 	start := w.now + delay
 	w.saveBindingCap("lost", amps, delay)
 	w.runUntil(w.now + w.drawDuration(time.Second, 9*time.Second))
-	secured := slices.DeleteFunc(slices.Clone(w.oracle.caps), func(c *capacity) bool { return c.rule.GetId() != "lost" || c.secured == nil })
+	secured := w.listSecuredCaps("lost")
 	w.restoreIncompleteBackup()
 	if w.drawBool(0.5) {
 		w.runUntil(w.now + w.drawDuration(0, time.Second))
 		cut := w.drawDevice()
 		w.saveRule(&wire.Rule{Id: "cut", Tier: "safety", Scope: &wire.Scope{Charger: cut.slot.id}, MaxAmps: new(max(cut.observation.exposureAmps-1, 0))})
 	}
+	w.checkCapsAfterRestore(secured, amps, start)
+}
+
+// runRestoreBeforeSecuredCap restores a backup that has a secured cap, whose current a cut-off charger holds. No firmware lists its steps (S15).
+func (w *world) runRestoreBeforeSecuredCap() {
+	silent := w.drawDevice()
+	for _, d := range w.devices {
+		d.omitsStepList = true
+		d.setPlugged(d == silent)
+	}
+	amps, delay := w.drawBindingAmps(), w.drawDuration(15*time.Second, 25*time.Second)
+	start := w.now + delay
+	w.saveBindingCap("kept", amps, delay)
+	w.runUntil(w.now + 3*time.Second)
+	silent.cutOff(start + raceDuration)
+	for _, d := range w.devices {
+		d.setPlugged(true)
+	}
+	w.runUntil(start - w.drawDuration(time.Second, 8*time.Second))
+	secured := w.listSecuredCaps("kept")
+	w.takeBackup()
+	w.restoreBackup()
+	w.runUntil(start)
+	for _, d := range w.devices { // The end of a settle time is no event, so the oracle may still have the draw from before a step.
+		w.oracle.updateExposure(d)
+	}
+	w.checkCapsAfterRestore(secured, amps, start)
+}
+
+func (w *world) listSecuredCaps(ruleID string) []*capacity {
+	return slices.DeleteFunc(slices.Clone(w.oracle.caps), func(c *capacity) bool { return c.rule.GetId() != ruleID || c.secured == nil })
+}
+
+// checkCapsAfterRestore is needed because the oracle withdraws every secured cap at a restore.
+func (w *world) checkCapsAfterRestore(secured []*capacity, amps int32, start time.Duration) {
 	for w.runUntil(start); w.now < start+raceDuration && w.oracle.violation == nil; w.runUntil(w.now + time.Second) {
 		for _, c := range secured {
 			var sums circuitAmps

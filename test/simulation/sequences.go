@@ -41,9 +41,11 @@ var sequences = map[string]sequence{
 	"total across a missed jump":                  {Features{HasTotals: true}, (*world).runTotalAcrossMissedJump},
 	"earlier start of a total":                    {Features{HasTotals: true}, (*world).runEarlierStartOfTotal},
 	"restore that loses a secured cap":            {Features{HasSecondPath: true}, (*world).runLostScheduledCap},
+	"restore before a secured cap":                {Features{HasSecondPath: true}, (*world).runRestoreBeforeSecuredCap},
 	"restore that loses a removed charger":        {Features{HasEdits: true}, func(w *world) { w.runForgottenCharger(true) }},
 	"second replacement after a restore":          {Features{HasEdits: true}, func(w *world) { w.runSecondReplacement(true) }},
 	"move from a held depot to a released one":    {Features{HasEdits: true}, (*world).runMoveToReleasedDepot},
+	"addition to a depot held for another":        {Features{HasTotals: true}, (*world).runAdditionToVerifiedDepot},
 	"restore that loses an increase":              {Features{HasEdits: true}, func(w *world) { w.runLostIncrease(false) }},
 	"restore that loses a higher fallback":        {Features{HasEdits: true}, func(w *world) { w.runLostFallback(false) }},
 	"restore that loses an offline limit":         {Features{HasEdits: true}, func(w *world) { w.runLostFallback(true) }},
@@ -58,6 +60,7 @@ var sequences = map[string]sequence{
 	"planned stations that have connected":        {Features{HasOCPP: true}, (*world).runOutdatedPlanning},
 	"failed write after a setup":                  {Features{HasOCPP: true}, (*world).runFailedWriteAfterSetup},
 	"failed writes around a restore":              {Features{HasOCPP: true}, (*world).runFailedWritesAroundRestore},
+	"dead connections at a restore":               {Features{HasOCPP: true}, (*world).runDeadConnectionsAtRestore},
 	"second restore after a temporary guard":      {Features{HasOCPP: true}, (*world).runRestoreAfterTemporaryGuard},
 	"start of a vehicle before a long outage":     {Features{HasSecondPath: true}, (*world).runStartBeforeLongOutage},
 	"outage after a corrected clock":              {Features{HasOCPP: true}, (*world).runOutageAfterClockCorrection},
@@ -390,6 +393,38 @@ func (w *world) runFailedWritesAroundRestore() {
 		s.disconnect(0)
 		s.step()
 	}
+	w.runUntil(w.now + maxLease/2)
+}
+
+// runDeadConnectionsAtRestore leaves a connection at its gateway, and has a later one lose the guard after the backup.
+// The restored owner gets the first one's handover, which shows no such loss (O6).
+func (w *world) runDeadConnectionsAtRestore() {
+	w.saveBindingCap("binding", 0, 0)
+	w.runUntil(w.now + w.drawDuration(10*time.Second, 20*time.Second))
+	w.takeBackup()
+	for _, s := range w.stations {
+		if !s.slot.record.GetIsConfigured() {
+			continue
+		}
+		s.connection = nil // Its gateway does not learn of this.
+		s.charger.Disconnect()
+		for range 2 { // Unless a reading has followed the first boot, the guard is written directly after the next lease.
+			s.reboot(0)
+			w.runUntil(w.now + w.drawLogDuration(time.Millisecond, time.Second))
+		}
+		sequence := s.charger.GetState().Sequence
+		for deadline := w.now + 5*time.Second; w.now < deadline && s.charger.GetState().Sequence == sequence; {
+			w.runUntil(w.now + time.Millisecond)
+		}
+		s.charger.Fault = ocppcharger.FailsWrites
+	}
+	w.runUntil(w.now + 2*time.Second)
+	for _, s := range w.stations {
+		s.disconnect(2 * time.Second)
+		s.step()
+	}
+	w.runUntil(w.now + 100*time.Millisecond)
+	w.restoreIncompleteBackup()
 	w.runUntil(w.now + maxLease/2)
 }
 

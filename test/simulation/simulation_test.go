@@ -11,7 +11,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -57,6 +56,14 @@ var testOptions = map[string]Options{
 	"TestSiteEditSchedules":   {HasSites: true, HasOfflineLimits: true, Features: Features{HasEdits: true}},
 	"TestSitePlanSchedules":   {HasSites: true, HasOfflineLimits: true, HasDepartures: true},
 
+	"TestSiteTakeoverSchedules":      withTakeovers(Options{}),
+	"TestSiteTakeoverMeterSchedules": withTakeovers(Options{HasLeaseOverload: true, Features: Features{HasMeters: true}}),
+	"TestSiteTakeoverOCPPSchedules":  withTakeovers(Options{Features: Features{HasOCPP: true}}),
+	"TestSiteTakeoverTotalSchedules": withTakeovers(Options{Features: Features{HasTotals: true}}),
+	"TestSiteTakeoverEditSchedules":  withTakeovers(Options{Features: Features{HasEdits: true}}),
+	"TestSiteTakeoverPlanSchedules":  withTakeovers(Options{HasDepartures: true}),
+	"TestSiteTakeoverDeathSchedules": withTakeovers(Options{runSequence: (*world).runSiteDeath}),
+
 	"TestOfflineSchedules":     {HasOfflineLimits: true},
 	"TestOfflineEditSchedules": {HasOfflineLimits: true, Features: Features{HasEdits: true}},
 	"TestOfflineOCPPSchedules": {HasOfflineLimits: true, Features: Features{HasOCPP: true}},
@@ -66,6 +73,8 @@ func TestMain(m *testing.M) {
 	// The live heap is a few megabytes, so by default the collector would run
 	// almost continuously and double the cost of a schedule.
 	debug.SetGCPercent(2000)
+	// On a busy machine a collection is slow, and all that is allocated meanwhile counts as live. That let a sweep grow to 12 GB.
+	debug.SetMemoryLimit(2 << 30)
 	m.Run()
 }
 
@@ -93,6 +102,8 @@ func (s *summary) add(statistics Statistics) {
 	s.OrderCount += statistics.OrderCount
 	s.OfflineCheckCount += statistics.OfflineCheckCount
 	s.OfflineTargetCount += statistics.OfflineTargetCount
+	s.TakeoverCount += statistics.TakeoverCount
+	s.TakeoverGrantCount += statistics.TakeoverGrantCount
 	s.SimulatedTime += statistics.SimulatedTime
 	for name, count := range statistics.ActionCounts {
 		s.ActionCounts[name] += count
@@ -213,17 +224,6 @@ func TestChargersWithoutTrustGetNoLeaseOverload(t *testing.T) {
 	options := testOptions["TestLeaseOverloadQuirkSchedules"]
 	options.Properties, options.runSequence = "", (*world).runLeaseOverloadWithoutTrust
 	checkSchedules(t, (*scheduleCount+49)/50, options)
-}
-
-func TestKnownFaultOfATakeoverWithoutTrustUnderALeaseOverload(t *testing.T) {
-	run := func(w *world) {
-		w.runLeaseOverloadWithoutTrust()
-		require.Nil(t, w.oracle.violation)
-		w.forceTakeover()
-		w.runUntil(w.now + time.Minute)
-	}
-	options := testOptions["TestLeaseOverloadQuirkSchedules"]
-	expectFault(t, "takeover without trust under a lease overload", knownFault{options.Features, run, PropertyCaps, "under a cap of 24 A"}, options)
 }
 
 func TestOCPPSchedules(t *testing.T) {

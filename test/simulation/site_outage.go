@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -143,17 +144,21 @@ func (w *world) hasPassedBoundary(margin time.Duration) bool {
 	return slices.ContainsFunc(w.site.rules, func(rule *wire.Rule) bool { return findNextChange(rule, nowMicros-margin.Microseconds()) <= nowMicros })
 }
 
-// findOfflineMismatch allows for a station whose later reports wait behind a message that only the store may
-// confirm. Its gateway assumes a vehicle, so that one that arrives gets current.
+// findOfflineMismatch allows for a station whose later reports wait behind a message that only the store may confirm.
+// Its gateway assumes a vehicle, so that one that arrives gets current. Behind a stop, that vehicle is admitted last.
 func (w *world) findOfflineMismatch() string {
 	mismatch := w.compareOfflineTargets()
 	for _, s := range w.stations {
-		if mismatch != "" && s.mayPassForOccupied() {
-			s.demand.MaxAmps = ocppMaxAmps
+		amps, energyWh, assumedWh := s.demand.MaxAmps, s.demand.SessionEnergyWh, s.demand.SessionEnergyWh
+		if s.charger.IsBlockedByStop() {
+			assumedWh = math.MaxInt32
+		}
+		if mismatch != "" && (s.mayPassForOccupied() || assumedWh != energyWh) {
+			s.demand.MaxAmps, s.demand.SessionEnergyWh = ocppMaxAmps, assumedWh
 			if w.findOfflineMismatch() == "" {
 				mismatch = ""
 			}
-			s.demand.MaxAmps = 0
+			s.demand.MaxAmps, s.demand.SessionEnergyWh = amps, energyWh
 		}
 	}
 	return mismatch

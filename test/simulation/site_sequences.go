@@ -1,8 +1,10 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
@@ -10,20 +12,25 @@ import (
 
 // siteSequences are the races that need a site node. Each concerns the first site.
 var siteSequences = map[string]sequence{
-	"second site beside one without its uplink": {Features{HasSecondPath: true}, (*world).runSecondSite},
-	"lost cuts at the start of an outage":       {Features{HasSecondPath: true}, (*world).runLostCutsAtOutage},
-	"late confirmation amid an outage":          {Features{HasSecondPath: true}, (*world).runLateConfirmationAmidOutage},
-	"late confirmation before a secured cap":    {Features{HasSecondPath: true}, (*world).runLateConfirmationBeforeCap},
-	"closure before a secured cap":              {Features{HasSecondPath: true}, (*world).runClosureBeforeSecuredCap},
-	"closure just before a secured cap":         {Features{HasSecondPath: true}, (*world).runClosureAtStart},
-	"cap that returns after an outage":          {Features{HasSecondPath: true}, (*world).runCapAfterOutage},
-	"restore from before a delegation":          {Features{HasSecondPath: true}, (*world).runRestoreBeforeDelegation},
-	"failed writes around a closure":            {Features{HasOCPP: true}, (*world).runFailedWritesAroundClosure},
-	"total that is extended in an outage":       {Features{HasTotals: true}, (*world).runExtensionOfTotal},
-	"overdraw above the rating under a total":   {Features{HasTotals: true, HasOverdraw: true}, (*world).runOverdrawUnderTotal},
-	"isolation during an outage":                {Features{HasEdits: true}, (*world).runIsolationDuringOutage},
-	"rename during an outage":                   {Features{HasEdits: true}, func(w *world) { w.runRenameDuringOutage(false) }},
-	"rename after a lost delegation":            {Features{HasEdits: true}, func(w *world) { w.runRenameDuringOutage(true) }},
+	"second site beside one without its uplink":    {Features{HasSecondPath: true}, (*world).runSecondSite},
+	"lost cuts at the start of an outage":          {Features{HasSecondPath: true}, (*world).runLostCutsAtOutage},
+	"late confirmation amid an outage":             {Features{HasSecondPath: true}, (*world).runLateConfirmationAmidOutage},
+	"late confirmation before a secured cap":       {Features{HasSecondPath: true}, (*world).runLateConfirmationBeforeCap},
+	"closure beside an untrusted clock":            {Features{HasOCPP: true}, (*world).runClosureBesideUntrustedClock},
+	"late answers to a successor at a start":       {Features{HasSecondPath: true}, (*world).runLateAnswersAtStart},
+	"overdraw beside a reading in an outage":       {Features{HasMeters: true, HasOverdraw: true}, (*world).runOverdrawBesideReading},
+	"closure before a secured cap":                 {Features{HasSecondPath: true}, (*world).runClosureBeforeSecuredCap},
+	"closure just before a secured cap":            {Features{HasSecondPath: true}, (*world).runClosureAtStart},
+	"cap that returns after an outage":             {Features{HasSecondPath: true}, (*world).runCapAfterOutage},
+	"restore from before a delegation":             {Features{HasSecondPath: true}, (*world).runRestoreBeforeDelegation},
+	"failed writes around a closure":               {Features{HasOCPP: true}, (*world).runFailedWritesAroundClosure},
+	"total that is extended in an outage":          {Features{HasTotals: true}, (*world).runExtensionOfTotal},
+	"draw above max_amps under a total":            {Features{HasEdits: true}, (*world).runDrawAboveMaximumUnderTotal},
+	"overdraw without confirmations under a total": {Features{HasEdits: true}, (*world).runUnconfirmedOverdrawUnderTotal},
+	"reboot after a drain before an outage":        {Features{HasTotals: true}, (*world).runRebootAfterDrain},
+	"isolation during an outage":                   {Features{HasEdits: true}, (*world).runIsolationDuringOutage},
+	"rename during an outage":                      {Features{HasEdits: true}, func(w *world) { w.runRenameDuringOutage(false) }},
+	"rename after a lost delegation":               {Features{HasEdits: true}, func(w *world) { w.runRenameDuringOutage(true) }},
 }
 
 // settleSite mostly lifts the offline limits to the ratings, so that those bind in an outage.
@@ -114,12 +121,42 @@ func (w *world) runLateConfirmationBeforeCap() {
 	w.runUntil(w.now + 10*time.Second)
 	start := w.now + 20*time.Second
 	w.saveBindingCap("scheduled", w.drawBindingAmps(), start-w.now)
-	w.runUntil(start - w.drawDuration(8*time.Second, 14*time.Second))
-	c, _ := w.getSite(0)
+	delay := w.streamTimeout * 2 / 3
+	w.runUntil(start - delay - w.drawDuration(0, delay+3*time.Second))
 	end := start + 15*time.Second
-	w.blockPath(c.node, storeNode, w.now+w.drawDuration(5*time.Second, 8*time.Second))
-	w.scheduleLostCuts(5*time.Second, end)
+	w.scheduleLostCuts(start-w.now, end)
+	w.beginOutageWithLateConfirmation(delay, end)
 	w.runUntil(end)
+}
+
+// beginOutageWithLateConfirmation delays a request of the first site, and cuts its uplink until end before the prompt confirmations that follow.
+func (w *world) beginOutageWithLateConfirmation(delay, end time.Duration) {
+	c, _ := w.getSite(0)
+	w.blockPath(c.node, storeNode, w.now+delay)
+	w.runUntil(w.now + delay)
+	for count := c.confirmedCount; c.confirmedCount == count && w.runNextEvent(end); {
+		w.oracle.checkSafety()
+	}
+	c.session = nil
+	w.blockUplink(0, end)
+}
+
+// runClosureBesideUntrustedClock cuts off a station that keeps its limit for ever, and lets a successor of its site wait for all leases (D2).
+func (w *world) runClosureBesideUntrustedClock() {
+	s := w.stations[0]
+	if s.getConfig().Ocpp.Trust != string(topology.TrustAcknowledged) {
+		return
+	}
+	w.longestOCPPLease = time.Hour // P5 does not cover such a charger.
+	w.runUntil(w.now + 25*time.Second)
+	end := w.now + 3*time.Minute
+	s.disconnect(end - w.now)
+	w.restartSiteOf(0, w.now, w.now)
+	for w.now < end && w.oracle.violation == nil {
+		w.runUntil(w.now + time.Second)
+		s.charger.StepClock(-time.Second)
+		s.step()
+	}
 }
 
 // runClosureBeforeSecuredCap gives the steps of a site to a successor that cannot reach all chargers (D10).
@@ -149,6 +186,50 @@ func (w *world) runClosureAtStart() {
 	}
 	w.blockPath(c.node, storeNode, start+w.drawDuration(0, time.Second))
 	w.runUntil(start + 10*time.Second)
+}
+
+// runLateAnswersAtStart lets a cap start while a successor's first grant, which has a step, is unanswered.
+// The other vehicles then leave, and their cuts are lost (D10).
+func (w *world) runLateAnswersAtStart() {
+	slow := w.drawSiteDevice()
+	slow.applyDelay, slow.uplink.delay = 2*time.Second, w.drawDuration(400*time.Millisecond, 900*time.Millisecond)
+	slow.logic.SetApplyDelay(slow.applyDelay)
+	w.runUntil(w.now + 10*time.Second)
+	start := w.now + 15*time.Second
+	end := start + 5*time.Second
+	w.saveBindingCap("scheduled", w.drawBindingAmps(), start-w.now)
+	w.runUntil(start - w.drawDuration(2*time.Second, 6*time.Second))
+	w.restartSiteOf(0, w.now, w.now)
+	w.runUntil(start + w.drawDuration(-200*time.Millisecond, 200*time.Millisecond))
+	for _, d := range w.devices {
+		if d != slow {
+			d.downlink = impairment{until: end, lossProbability: 1}
+			d.setPlugged(false)
+		}
+	}
+	w.runUntil(end)
+}
+
+// runOverdrawBesideReading lets a vehicle arrive at a charger that ignores its limits, while the others' cuts are lost and the readings end (D2).
+func (w *world) runOverdrawBesideReading() {
+	arriving := w.drawSiteDevice()
+	arriving.setPlugged(false)
+	w.runUntil(w.now + 5*time.Second)
+	w.saveBindingCap("binding", w.drawBindingAmps(), 0)
+	w.runUntil(w.now + 15*time.Second)
+	end := w.now + 15*time.Second
+	w.blockUplink(0, end)
+	for _, m := range w.meters {
+		m.stoppedUntil = end
+	}
+	for _, d := range w.devices {
+		if d != arriving {
+			d.downlink = impairment{until: end, lossProbability: 1}
+		}
+	}
+	arriving.startOverdraw(end)
+	arriving.setPlugged(true)
+	w.runUntil(end)
 }
 
 // saveEndingCap saves a binding cap or total, and runs until an outage has begun before its end. The returned rule has no end.
@@ -183,18 +264,56 @@ func (w *world) runExtensionOfTotal() {
 	w.runUntil(w.now + raceDuration)
 }
 
-// runOverdrawUnderTotal makes a site's true report exceed its rating (D12).
-func (w *world) runOverdrawUnderTotal() {
-	totalAmps := w.site.depots[0].Circuits[0].RatingAmps + w.random.Int32N(12)
-	w.saveBindingCap("binding", totalAmps+1, 0)
-	w.runUntil(w.now + 10*time.Second)
-	for _, d := range w.devices {
-		if d.slot.placement.depotIndex == 0 {
-			d.startOverdraw(w.now + time.Hour)
-		}
+// runDrawAboveMaximumUnderTotal makes a site's true report exceed all that the topology allows (D12).
+func (w *world) runDrawAboveMaximumUnderTotal() {
+	const drawAmps = 80
+	devices := w.enforceTotalOverSite()
+	for _, d := range devices {
+		d.fault = &deviceFault{drawAmps: drawAmps}
 	}
 	w.runUntil(w.now + 20*time.Second)
-	w.saveBindingCap("binding", totalAmps, 0)
+	w.saveBindingCap("binding", drawAmps*int32(len(devices))-1, 0)
+	w.runUntil(w.now + 10*time.Second)
+}
+
+// enforceTotalOverSite lets an edit schedule, whose oracle judges by the true draws, have a total and measurements. It returns the site's native chargers.
+func (w *world) enforceTotalOverSite() []*device {
+	w.HasTotals, w.HasOverdraw = true, true
+	w.runUntil(w.now + 5*time.Second)
+	w.saveBindingCap("binding", w.drawBindingAmps(), 0)
+	w.runUntil(w.now + 15*time.Second)
+	return slices.DeleteFunc(w.listSiteDevices(), func(d *device) bool { return d.logic == nil })
+}
+
+// runUnconfirmedOverdrawUnderTotal lets the writes of a site that gets no confirmations tell the store of an overdraw (D9).
+func (w *world) runUnconfirmedOverdrawUnderTotal() {
+	devices := w.enforceTotalOverSite()
+	c, _ := w.getSite(0)
+	end := w.now + w.drawDuration(3*time.Second, 9*time.Second)
+	w.blockPath(c.node, storeNode, end)
+	for _, d := range devices {
+		w.startFault(d)
+	}
+	w.runUntil(end + 10*time.Second)
+}
+
+// runRebootAfterDrain cuts a site off just after the write that ends a charger's drain. That charger then
+// gets newer rules in its new depot, and reboots while it is connected to the site (D2).
+func (w *world) runRebootAfterDrain() {
+	w.settleSite()
+	moved := w.drawSiteDevice()
+	c, g := w.getSite(0)
+	w.moveChargerToOtherDepot(moved.slot)
+	for deadline := w.now + 20*time.Second; w.now < deadline && moved.slot.isDraining; {
+		w.runUntil(w.now + time.Millisecond)
+	}
+	c.session = nil
+	w.blockUplink(0, w.now+time.Hour)
+	w.saveBindingCap("binding", 100, 0)
+	moved.goOffline(0)
+	w.runUntil(w.now + 20*time.Second)
+	moved.boot(0)
+	moved.connectTo(g)
 	w.runUntil(w.now + 10*time.Second)
 }
 

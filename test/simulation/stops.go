@@ -241,7 +241,8 @@ func (p *pauseInputs) lacksRoom() bool {
 	for installed, activeRules := range p.listRuleChoices {
 		for baseLoad := range p.listBaseLoadChoices(p.start, !p.isPromptSince(p.start)) {
 			allowed := p.site.computeLimits(installed, activeRules, baseLoad, highestBaseLoad)
-			if mayExhaustTotal(installed, activeRules, &allowed, highestBaseLoad, choices, depotIndex) {
+			// These two depend on the totals, which allowed lacks.
+			if mayExhaustTotal(installed, activeRules, &allowed, highestBaseLoad, choices, depotIndex) || p.sharesTotalWithSilentSite(installed, activeRules, depotIndex) {
 				return true
 			}
 			if isTried[allowed] {
@@ -254,7 +255,7 @@ func (p *pauseInputs) lacksRoom() bool {
 				}
 			}
 			isUnderTotal := slices.ContainsFunc(activeRules, func(rule *wire.Rule) bool { return installed.isUnderTotal(depotIndex, rule) })
-			if p.sharesTotalWithSilentSite(installed, activeRules, depotIndex) || p.mayPauseInOrder(allowed, choices, pausedIndex, isUnderTotal) {
+			if p.mayPauseInOrder(allowed, choices, pausedIndex, isUnderTotal) {
 				return true
 			}
 		}

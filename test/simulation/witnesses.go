@@ -188,3 +188,25 @@ func (w *world) runMoveToReleasedDepot() {
 	}
 	w.runUntil(w.now + raceDuration)
 }
+
+// runAdditionToVerifiedDepot adds a silent charger to a depot that has had all its evidence, and is held only for another under the same total (S15).
+func (w *world) runAdditionToVerifiedDepot() {
+	if len(w.site.slots) == maxSlotCount {
+		return
+	}
+	w.saveBindingCap("binding", w.drawBindingAmps(), 0)
+	w.takeBackup()
+	silent := w.drawDevice()
+	silent.cutOff(w.now + 15*time.Second)
+	w.runUntil(w.now + time.Second)
+	w.restoreIncompleteBackup()
+	w.store.confirmTopology()
+	w.runUntil(w.now + 10*time.Second)
+	added := w.addNativeSlot()
+	w.devices[len(w.devices)-1].cutOff(w.now + time.Hour)
+	w.editTopology(func(edited *wiring) {
+		destination := edited.depots[(silent.slot.placement.depotIndex+1)%len(edited.depots)]
+		destination.Chargers = append(destination.Chargers, w.drawCharger(added.id))
+	})
+	w.runUntil(w.now + raceDuration)
+}

@@ -43,7 +43,7 @@ func (q *Queue[T]) Remove(timer *Timer[T]) {
 	}
 }
 
-// GetEarliest returns the deadline of the timer that PopDue would remove next.
+// GetEarliest returns the deadline of the timer that AppendDue would remove next.
 func (q *Queue[T]) GetEarliest() (deadline time.Duration, exists bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -53,14 +53,14 @@ func (q *Queue[T]) GetEarliest() (deadline time.Duration, exists bool) {
 	return q.entries[0].deadline, true
 }
 
-// PopDue removes the earliest timer, unless its deadline is after now.
-func (q *Queue[T]) PopDue(now time.Duration) (owner T, isDue bool) {
+// AppendDue removes the earliest timers whose deadlines are not after now, and appends their owners up to the capacity of owners.
+func (q *Queue[T]) AppendDue(owners []T, now time.Duration) []T {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.entries) == 0 || q.entries[0].deadline > now {
-		return owner, false
+	for len(owners) < cap(owners) && len(q.entries) > 0 && q.entries[0].deadline <= now {
+		owners = append(owners, heap.Pop(&q.entries).(*Timer[T]).Owner)
 	}
-	return heap.Pop(&q.entries).(*Timer[T]).Owner, true
+	return owners
 }
 
 type entry[T any] struct {

@@ -32,12 +32,12 @@ func TestQueueReturnsExactlyTheDueTimers(t *testing.T) {
 			},
 			"pop": func(t *rapid.T) {
 				now := drawTime(t)
-				index, isDue := queue.PopDue(now)
-				sorted := slices.Sorted(maps.Values(expected))
-				require.Equal(t, len(sorted) > 0 && sorted[0] <= now, isDue)
-				if isDue {
+				due := queue.AppendDue(make([]int, 0, 2), now)
+				sorted := slices.DeleteFunc(slices.Sorted(maps.Values(expected)), func(deadline time.Duration) bool { return deadline > now })
+				require.Len(t, due, min(len(sorted), 2))
+				for position, index := range due {
 					require.Contains(t, expected, index)
-					require.Equal(t, sorted[0], expected[index])
+					require.Equal(t, sorted[position], expected[index])
 					delete(expected, index)
 				}
 			},

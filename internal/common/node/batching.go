@@ -7,10 +7,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/veltra-depots/ampgrant/internal/common/batching"
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
 )
 
 // startBatching returns the function that stops following the load. Only a server adjusts its collector.
-func (n *Node) startBatching(isServer bool) (stop func()) {
+func (n *Node) startBatching(role pki.Role) (stop func()) {
 	n.Batching = batching.NewPolicy(0)
 	n.Registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "ampgrant_cpu_scarcity",
@@ -22,8 +23,8 @@ func (n *Node) startBatching(isServer bool) (stop func()) {
 			n.Logger.Warn("batching does not follow the CPU's utilization", "error", err)
 		}
 	}()
-	if isServer {
-		go adjustHeapHeadroom(ctx, n.Batching)
+	if role != "" {
+		go adjustHeapHeadroom(ctx, n.Batching, getHeadroomGoal(role))
 	}
 	if n.processorRequests = make(chan struct{}, 1); !hasCPUQuota() {
 		go serveProcessorRequests(ctx, n.processorRequests, runtime.GOMAXPROCS)

@@ -8,13 +8,12 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/batching"
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
 )
 
 const (
 	heapSampleInterval = 100 * time.Millisecond
-	// collectionInterval is the time between two collections that the heap's headroom aims at.
-	collectionInterval = 4 * time.Second
-	// The headroom is at least minHeadroomPercent of the live heap. It is at most the runtime's default, or
+	// The headroom of most roles is at least minHeadroomPercent of the live heap. It is at most the runtime's default, or
 	// smallHeapHeadroomBytes if that is more.
 	minHeadroomPercent     = 35
 	defaultHeadroomPercent = 100
@@ -28,14 +27,32 @@ const (
 	burstSampleCount = 10
 )
 
+// headroomGoal is what a server's heap aims at while processors are spare.
+type headroomGoal struct {
+	collectionInterval time.Duration
+	// minPercent is relative to the live heap.
+	minPercent int
+}
+
+func getHeadroomGoal(role pki.Role) headroomGoal {
+	switch role {
+	case pki.RoleStore: // Most of its heap has no pointers, so its collections are cheap for their size. See journal/store-costs.md.
+		return headroomGoal{time.Second, minHeadroomPercent}
+	case pki.RoleGateway: // Gateways hold the most memory of all roles, and allocate little. See journal/cache-misses.md.
+		return headroomGoal{2 * time.Second, 20}
+	default:
+		return headroomGoal{4 * time.Second, minHeadroomPercent}
+	}
+}
+
 // adjustHeapHeadroom sets the collector's percentage until ctx ends, unless GOGC does. With the default, a node that allocates
 // little keeps half of its memory for garbage. See journal/adaptive-batching.md.
-func adjustHeapHeadroom(ctx context.Context, policy *batching.Policy) {
+func adjustHeapHeadroom(ctx context.Context, policy *batching.Policy, goal headroomGoal) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
-	tuner := headroomTuner{percent: defaultHeadroomPercent}
+	tuner := headroomTuner{headroomGoal: goal, percent: defaultHeadroomPercent}
 	for ticks := time.Tick(heapSampleInterval); ; {
 		isChanged := false
 		select {
@@ -65,6 +82,7 @@ func PostponeCollection(growthPercent int) {
 }
 
 type headroomTuner struct {
+	headroomGoal
 	// allocatedBytes is a ring of the latest samples.
 	allocatedBytes [allocationWindowCount]uint64
 	sampleCount    int
@@ -92,8 +110,8 @@ func (t *headroomTuner) addSample(allocatedBytes, liveBytes uint64, scarcity flo
 	}
 
 	baseBytes := float64(max(liveBytes, runtimeMinHeapBytes))
-	headroomBytes := min(bytesPerSecond*collectionInterval.Seconds(), max(baseBytes, smallHeapHeadroomBytes))
-	percent := int(max(100*headroomBytes/baseBytes, minHeadroomPercent+scarcity*(defaultHeadroomPercent-minHeadroomPercent)))
+	headroomBytes := min(bytesPerSecond*t.collectionInterval.Seconds(), max(baseBytes, smallHeapHeadroomBytes))
+	percent := int(max(100*headroomBytes/baseBytes, float64(t.minPercent)+scarcity*float64(defaultHeadroomPercent-t.minPercent)))
 	if isChanged = 4*max(percent-t.percent, t.percent-percent) >= t.percent; isChanged {
 		t.percent = percent
 	}

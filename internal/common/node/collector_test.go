@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
 )
 
 func TestHeadroomFollowsTheAllocationRateAndTheScarcity(t *testing.T) {
-	tuner, allocatedBytes := headroomTuner{percent: defaultHeadroomPercent}, uint64(0)
+	tuner, allocatedBytes := headroomTuner{headroomGoal: getHeadroomGoal(pki.RoleController), percent: defaultHeadroomPercent}, uint64(0)
 	run := func(duration time.Duration, liveMiB, mibPerSecond uint64, scarcity float64) (changeCount int) {
 		for range duration / heapSampleInterval {
 			allocatedBytes += mibPerSecond << 20 / uint64(time.Second/heapSampleInterval)
@@ -38,7 +40,7 @@ func TestHeadroomFollowsTheAllocationRateAndTheScarcity(t *testing.T) {
 }
 
 func TestALargeBurstGetsItsHeadroomForASecond(t *testing.T) {
-	tuner := headroomTuner{percent: minHeadroomPercent}
+	tuner := headroomTuner{headroomGoal: getHeadroomGoal(pki.RoleController), percent: minHeadroomPercent}
 	assert.False(t, tuner.addBurst(5))
 	assert.True(t, tuner.addBurst(100))
 	for range burstSampleCount {

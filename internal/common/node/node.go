@@ -98,7 +98,7 @@ func Start(options Options) (*Node, error) {
 			return nil, fmt.Errorf("--metrics-listen %q: %w", options.MetricsAddress, err)
 		}
 	}
-	n.stopBatching = n.startBatching(options.Role != "")
+	n.stopBatching = n.startBatching(options.Role)
 	if n.Credentials != nil {
 		n.watchCredentials()
 	}

@@ -74,7 +74,7 @@ func (x EnergyQuery_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use EnergyQuery_Kind.Descriptor instead.
 func (EnergyQuery_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{13, 0}
+	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // EnergyReport is from a depot's owner. Its readings are absolute, so
@@ -449,8 +449,10 @@ type SessionReading struct {
 	VehicleId  string `protobuf:"bytes,6,opt,name=vehicle_id,json=vehicleId,proto3" json:"vehicle_id,omitempty"`
 	// The connector's energy register less energy_wh, if it has one.
 	StartRegisterWh *int64 `protobuf:"varint,7,opt,name=start_register_wh,json=startRegisterWh,proto3,oneof" json:"start_register_wh,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The connector has no session, and start_register_wh is its register. session_id is that of the last one, or 0 before the first.
+	IsIdle        bool `protobuf:"varint,8,opt,name=is_idle,json=isIdle,proto3" json:"is_idle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SessionReading) Reset() {
@@ -530,6 +532,13 @@ func (x *SessionReading) GetStartRegisterWh() int64 {
 		return *x.StartRegisterWh
 	}
 	return 0
+}
+
+func (x *SessionReading) GetIsIdle() bool {
+	if x != nil {
+		return x.IsIdle
+	}
+	return false
 }
 
 // EnergyAmount is the energy of a session or an interval.
@@ -817,7 +826,9 @@ type ConnectorAccount struct {
 	ReportNumber uint64 `protobuf:"varint,4,opt,name=report_number,json=reportNumber,proto3" json:"report_number,omitempty"`
 	SessionCount uint64 `protobuf:"varint,2,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`
 	// Oldest first.
-	Sessions      []*SessionAccount `protobuf:"bytes,3,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	Sessions []*SessionAccount `protobuf:"bytes,3,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	// The register before the first session.
+	FirstIdle     *IdleAccount `protobuf:"bytes,5,opt,name=first_idle,json=firstIdle,proto3" json:"first_idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -880,23 +891,94 @@ func (x *ConnectorAccount) GetSessions() []*SessionAccount {
 	return nil
 }
 
+func (x *ConnectorAccount) GetFirstIdle() *IdleAccount {
+	if x != nil {
+		return x.FirstIdle
+	}
+	return nil
+}
+
+// IdleAccount is a register from between two sessions.
+type IdleAccount struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	UnixMicros int64                  `protobuf:"varint,1,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
+	RegisterWh int64                  `protobuf:"varint,2,opt,name=register_wh,json=registerWh,proto3" json:"register_wh,omitempty"`
+	// A later register has accounted for all energy since.
+	IsSettled     bool `protobuf:"varint,3,opt,name=is_settled,json=isSettled,proto3" json:"is_settled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IdleAccount) Reset() {
+	*x = IdleAccount{}
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdleAccount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdleAccount) ProtoMessage() {}
+
+func (x *IdleAccount) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdleAccount.ProtoReflect.Descriptor instead.
+func (*IdleAccount) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *IdleAccount) GetUnixMicros() int64 {
+	if x != nil {
+		return x.UnixMicros
+	}
+	return 0
+}
+
+func (x *IdleAccount) GetRegisterWh() int64 {
+	if x != nil {
+		return x.RegisterWh
+	}
+	return 0
+}
+
+func (x *IdleAccount) GetIsSettled() bool {
+	if x != nil {
+		return x.IsSettled
+	}
+	return false
+}
+
 type SessionAccount struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The highest values so far, without vehicle_id.
 	Reading *SessionReading `protobuf:"bytes,1,opt,name=reading,proto3" json:"reading,omitempty"`
 	DepotId string          `protobuf:"bytes,2,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
 	Number  uint64          `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
-	// The register of a later session has accounted for the rest of this one in the depot's intervals.
+	// A later register has accounted for the rest of this one in the depot's intervals.
 	IsSettled bool `protobuf:"varint,4,opt,name=is_settled,json=isSettled,proto3" json:"is_settled,omitempty"`
 	// For a session without an id: its energy has been reset, so no later reading continues it.
-	IsReset       bool `protobuf:"varint,5,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"`
+	IsReset bool `protobuf:"varint,5,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"`
+	// The register after this session.
+	Idle          *IdleAccount `protobuf:"bytes,6,opt,name=idle,proto3" json:"idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SessionAccount) Reset() {
 	*x = SessionAccount{}
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[10]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +990,7 @@ func (x *SessionAccount) String() string {
 func (*SessionAccount) ProtoMessage() {}
 
 func (x *SessionAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[10]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1003,7 @@ func (x *SessionAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionAccount.ProtoReflect.Descriptor instead.
 func (*SessionAccount) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{10}
+	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SessionAccount) GetReading() *SessionReading {
@@ -959,6 +1041,13 @@ func (x *SessionAccount) GetIsReset() bool {
 	return false
 }
 
+func (x *SessionAccount) GetIdle() *IdleAccount {
+	if x != nil {
+		return x.Idle
+	}
+	return nil
+}
+
 // DepotAccount identifies the latest EnergyReport of a depot.
 type DepotAccount struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -970,7 +1059,7 @@ type DepotAccount struct {
 
 func (x *DepotAccount) Reset() {
 	*x = DepotAccount{}
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[11]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1071,7 @@ func (x *DepotAccount) String() string {
 func (*DepotAccount) ProtoMessage() {}
 
 func (x *DepotAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[11]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1084,7 @@ func (x *DepotAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotAccount.ProtoReflect.Descriptor instead.
 func (*DepotAccount) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{11}
+	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DepotAccount) GetEpoch() uint64 {
@@ -1012,6 +1101,203 @@ func (x *DepotAccount) GetNumber() uint64 {
 	return 0
 }
 
+// FormerReports identifies the latest report of each of a depot's former epochs.
+type FormerReports struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of their epochs.
+	Positions []*DepotAccount `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
+	// Nothing is known of this epoch and earlier ones.
+	ForgottenEpoch uint64 `protobuf:"varint,2,opt,name=forgotten_epoch,json=forgottenEpoch,proto3" json:"forgotten_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FormerReports) Reset() {
+	*x = FormerReports{}
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerReports) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerReports) ProtoMessage() {}
+
+func (x *FormerReports) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerReports.ProtoReflect.Descriptor instead.
+func (*FormerReports) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *FormerReports) GetPositions() []*DepotAccount {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *FormerReports) GetForgottenEpoch() uint64 {
+	if x != nil {
+		return x.ForgottenEpoch
+	}
+	return 0
+}
+
+type ConnectorHandovers struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first.
+	Handovers     []*ConnectorHandover `protobuf:"bytes,1,rep,name=handovers,proto3" json:"handovers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConnectorHandovers) Reset() {
+	*x = ConnectorHandovers{}
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConnectorHandovers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConnectorHandovers) ProtoMessage() {}
+
+func (x *ConnectorHandovers) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConnectorHandovers.ProtoReflect.Descriptor instead.
+func (*ConnectorHandovers) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ConnectorHandovers) GetHandovers() []*ConnectorHandover {
+	if x != nil {
+		return x.Handovers
+	}
+	return nil
+}
+
+// ConnectorHandover is a change of the owner of a connector whose sessions have no id.
+type ConnectorHandover struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These are the successor's.
+	Epoch        uint64          `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	FirstReading *SessionReading `protobuf:"bytes,2,opt,name=first_reading,json=firstReading,proto3" json:"first_reading,omitempty"`
+	// These identify the latest report before the successor's, and its last reading.
+	FormerEpoch   uint64          `protobuf:"varint,3,opt,name=former_epoch,json=formerEpoch,proto3" json:"former_epoch,omitempty"`
+	FormerNumber  uint64          `protobuf:"varint,4,opt,name=former_number,json=formerNumber,proto3" json:"former_number,omitempty"`
+	FormerReading *SessionReading `protobuf:"bytes,5,opt,name=former_reading,json=formerReading,proto3" json:"former_reading,omitempty"`
+	// What has been counted in the session of former_reading, apart from the successor's readings. Absent if it has no record.
+	FormerSession *SessionAccount `protobuf:"bytes,6,opt,name=former_session,json=formerSession,proto3" json:"former_session,omitempty"`
+	// first_reading was counted as a continuation of former_session.
+	SharesRecord  bool `protobuf:"varint,7,opt,name=shares_record,json=sharesRecord,proto3" json:"shares_record,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConnectorHandover) Reset() {
+	*x = ConnectorHandover{}
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConnectorHandover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConnectorHandover) ProtoMessage() {}
+
+func (x *ConnectorHandover) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConnectorHandover.ProtoReflect.Descriptor instead.
+func (*ConnectorHandover) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ConnectorHandover) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ConnectorHandover) GetFirstReading() *SessionReading {
+	if x != nil {
+		return x.FirstReading
+	}
+	return nil
+}
+
+func (x *ConnectorHandover) GetFormerEpoch() uint64 {
+	if x != nil {
+		return x.FormerEpoch
+	}
+	return 0
+}
+
+func (x *ConnectorHandover) GetFormerNumber() uint64 {
+	if x != nil {
+		return x.FormerNumber
+	}
+	return 0
+}
+
+func (x *ConnectorHandover) GetFormerReading() *SessionReading {
+	if x != nil {
+		return x.FormerReading
+	}
+	return nil
+}
+
+func (x *ConnectorHandover) GetFormerSession() *SessionAccount {
+	if x != nil {
+		return x.FormerSession
+	}
+	return nil
+}
+
+func (x *ConnectorHandover) GetSharesRecord() bool {
+	if x != nil {
+		return x.SharesRecord
+	}
+	return false
+}
+
 // EnergyUsage is the size of the sessions or the intervals.
 type EnergyUsage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1026,7 +1312,7 @@ type EnergyUsage struct {
 
 func (x *EnergyUsage) Reset() {
 	*x = EnergyUsage{}
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[12]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1324,7 @@ func (x *EnergyUsage) String() string {
 func (*EnergyUsage) ProtoMessage() {}
 
 func (x *EnergyUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[12]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1337,7 @@ func (x *EnergyUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnergyUsage.ProtoReflect.Descriptor instead.
 func (*EnergyUsage) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{12}
+	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EnergyUsage) GetFirstDay() uint32 {
@@ -1099,7 +1385,7 @@ type EnergyQuery struct {
 
 func (x *EnergyQuery) Reset() {
 	*x = EnergyQuery{}
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[13]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1397,7 @@ func (x *EnergyQuery) String() string {
 func (*EnergyQuery) ProtoMessage() {}
 
 func (x *EnergyQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[13]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1410,7 @@ func (x *EnergyQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnergyQuery.ProtoReflect.Descriptor instead.
 func (*EnergyQuery) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{13}
+	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EnergyQuery) GetKind() EnergyQuery_Kind {
@@ -1221,7 +1507,7 @@ type EnergyPage struct {
 
 func (x *EnergyPage) Reset() {
 	*x = EnergyPage{}
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[14]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1519,7 @@ func (x *EnergyPage) String() string {
 func (*EnergyPage) ProtoMessage() {}
 
 func (x *EnergyPage) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[14]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1532,7 @@ func (x *EnergyPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnergyPage.ProtoReflect.Descriptor instead.
 func (*EnergyPage) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{14}
+	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EnergyPage) GetIntervals() []*EnergyInterval {
@@ -1329,7 +1615,7 @@ const file_ampgrant_wire_v1_energy_proto_rawDesc = "" +
 	"charger_id\x18\x01 \x01(\tR\tchargerId\x12!\n" +
 	"\fconnector_id\x18\x02 \x01(\rR\vconnectorId\x12\x1b\n" +
 	"\tmax_watts\x18\x03 \x01(\rR\bmaxWatts\x12<\n" +
-	"\breadings\x18\x04 \x03(\v2 .ampgrant.wire.v1.SessionReadingR\breadings\"\x86\x02\n" +
+	"\breadings\x18\x04 \x03(\v2 .ampgrant.wire.v1.SessionReadingR\breadings\"\x9f\x02\n" +
 	"\x0eSessionReading\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x14\n" +
@@ -1340,7 +1626,8 @@ const file_ampgrant_wire_v1_energy_proto_rawDesc = "" +
 	"\thas_ended\x18\x05 \x01(\bR\bhasEnded\x12\x1d\n" +
 	"\n" +
 	"vehicle_id\x18\x06 \x01(\tR\tvehicleId\x12/\n" +
-	"\x11start_register_wh\x18\a \x01(\x03H\x00R\x0fstartRegisterWh\x88\x01\x01B\x14\n" +
+	"\x11start_register_wh\x18\a \x01(\x03H\x00R\x0fstartRegisterWh\x88\x01\x01\x12\x17\n" +
+	"\ais_idle\x18\b \x01(\bR\x06isIdleB\x14\n" +
 	"\x12_start_register_wh\"\x9b\x01\n" +
 	"\fEnergyAmount\x12\x1b\n" +
 	"\tenergy_wh\x18\x01 \x01(\x03R\benergyWh\x12!\n" +
@@ -1367,22 +1654,45 @@ const file_ampgrant_wire_v1_energy_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x126\n" +
 	"\x06amount\x18\x02 \x01(\v2\x1e.ampgrant.wire.v1.EnergyAmountR\x06amount\x123\n" +
 	"\x16base_load_watt_seconds\x18\x03 \x01(\x03R\x13baseLoadWattSeconds\x12*\n" +
-	"\x11base_load_seconds\x18\x04 \x01(\rR\x0fbaseLoadSeconds\"\xb0\x01\n" +
+	"\x11base_load_seconds\x18\x04 \x01(\rR\x0fbaseLoadSeconds\"\xee\x01\n" +
 	"\x10ConnectorAccount\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\rreport_number\x18\x04 \x01(\x04R\freportNumber\x12#\n" +
 	"\rsession_count\x18\x02 \x01(\x04R\fsessionCount\x12<\n" +
-	"\bsessions\x18\x03 \x03(\v2 .ampgrant.wire.v1.SessionAccountR\bsessions\"\xb9\x01\n" +
+	"\bsessions\x18\x03 \x03(\v2 .ampgrant.wire.v1.SessionAccountR\bsessions\x12<\n" +
+	"\n" +
+	"first_idle\x18\x05 \x01(\v2\x1d.ampgrant.wire.v1.IdleAccountR\tfirstIdle\"n\n" +
+	"\vIdleAccount\x12\x1f\n" +
+	"\vunix_micros\x18\x01 \x01(\x03R\n" +
+	"unixMicros\x12\x1f\n" +
+	"\vregister_wh\x18\x02 \x01(\x03R\n" +
+	"registerWh\x12\x1d\n" +
+	"\n" +
+	"is_settled\x18\x03 \x01(\bR\tisSettled\"\xec\x01\n" +
 	"\x0eSessionAccount\x12:\n" +
 	"\areading\x18\x01 \x01(\v2 .ampgrant.wire.v1.SessionReadingR\areading\x12\x19\n" +
 	"\bdepot_id\x18\x02 \x01(\tR\adepotId\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x1d\n" +
 	"\n" +
 	"is_settled\x18\x04 \x01(\bR\tisSettled\x12\x19\n" +
-	"\bis_reset\x18\x05 \x01(\bR\aisReset\"<\n" +
+	"\bis_reset\x18\x05 \x01(\bR\aisReset\x121\n" +
+	"\x04idle\x18\x06 \x01(\v2\x1d.ampgrant.wire.v1.IdleAccountR\x04idle\"<\n" +
 	"\fDepotAccount\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"]\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"v\n" +
+	"\rFormerReports\x12<\n" +
+	"\tpositions\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.DepotAccountR\tpositions\x12'\n" +
+	"\x0fforgotten_epoch\x18\x02 \x01(\x04R\x0eforgottenEpoch\"W\n" +
+	"\x12ConnectorHandovers\x12A\n" +
+	"\thandovers\x18\x01 \x03(\v2#.ampgrant.wire.v1.ConnectorHandoverR\thandovers\"\xef\x02\n" +
+	"\x11ConnectorHandover\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12E\n" +
+	"\rfirst_reading\x18\x02 \x01(\v2 .ampgrant.wire.v1.SessionReadingR\ffirstReading\x12!\n" +
+	"\fformer_epoch\x18\x03 \x01(\x04R\vformerEpoch\x12#\n" +
+	"\rformer_number\x18\x04 \x01(\x04R\fformerNumber\x12G\n" +
+	"\x0eformer_reading\x18\x05 \x01(\v2 .ampgrant.wire.v1.SessionReadingR\rformerReading\x12G\n" +
+	"\x0eformer_session\x18\x06 \x01(\v2 .ampgrant.wire.v1.SessionAccountR\rformerSession\x12#\n" +
+	"\rshares_record\x18\a \x01(\bR\fsharesRecord\"]\n" +
 	"\vEnergyUsage\x12\x1b\n" +
 	"\tfirst_day\x18\x01 \x01(\rR\bfirstDay\x12\x12\n" +
 	"\x04days\x18\x02 \x03(\rR\x04days\x12\x1d\n" +
@@ -1435,47 +1745,58 @@ func file_ampgrant_wire_v1_energy_proto_rawDescGZIP() []byte {
 }
 
 var file_ampgrant_wire_v1_energy_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ampgrant_wire_v1_energy_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_ampgrant_wire_v1_energy_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_ampgrant_wire_v1_energy_proto_goTypes = []any{
-	(EnergyQuery_Kind)(0),     // 0: ampgrant.wire.v1.EnergyQuery.Kind
-	(*EnergyReport)(nil),      // 1: ampgrant.wire.v1.EnergyReport
-	(*DepotContext)(nil),      // 2: ampgrant.wire.v1.DepotContext
-	(*EnergyPrice)(nil),       // 3: ampgrant.wire.v1.EnergyPrice
-	(*BaseLoadSum)(nil),       // 4: ampgrant.wire.v1.BaseLoadSum
-	(*ConnectorReadings)(nil), // 5: ampgrant.wire.v1.ConnectorReadings
-	(*SessionReading)(nil),    // 6: ampgrant.wire.v1.SessionReading
-	(*EnergyAmount)(nil),      // 7: ampgrant.wire.v1.EnergyAmount
-	(*ChargingSession)(nil),   // 8: ampgrant.wire.v1.ChargingSession
-	(*EnergyInterval)(nil),    // 9: ampgrant.wire.v1.EnergyInterval
-	(*ConnectorAccount)(nil),  // 10: ampgrant.wire.v1.ConnectorAccount
-	(*SessionAccount)(nil),    // 11: ampgrant.wire.v1.SessionAccount
-	(*DepotAccount)(nil),      // 12: ampgrant.wire.v1.DepotAccount
-	(*EnergyUsage)(nil),       // 13: ampgrant.wire.v1.EnergyUsage
-	(*EnergyQuery)(nil),       // 14: ampgrant.wire.v1.EnergyQuery
-	(*EnergyPage)(nil),        // 15: ampgrant.wire.v1.EnergyPage
-	nil,                       // 16: ampgrant.wire.v1.DepotContext.LabelsEntry
-	nil,                       // 17: ampgrant.wire.v1.EnergyQuery.TokenLabelsEntry
+	(EnergyQuery_Kind)(0),      // 0: ampgrant.wire.v1.EnergyQuery.Kind
+	(*EnergyReport)(nil),       // 1: ampgrant.wire.v1.EnergyReport
+	(*DepotContext)(nil),       // 2: ampgrant.wire.v1.DepotContext
+	(*EnergyPrice)(nil),        // 3: ampgrant.wire.v1.EnergyPrice
+	(*BaseLoadSum)(nil),        // 4: ampgrant.wire.v1.BaseLoadSum
+	(*ConnectorReadings)(nil),  // 5: ampgrant.wire.v1.ConnectorReadings
+	(*SessionReading)(nil),     // 6: ampgrant.wire.v1.SessionReading
+	(*EnergyAmount)(nil),       // 7: ampgrant.wire.v1.EnergyAmount
+	(*ChargingSession)(nil),    // 8: ampgrant.wire.v1.ChargingSession
+	(*EnergyInterval)(nil),     // 9: ampgrant.wire.v1.EnergyInterval
+	(*ConnectorAccount)(nil),   // 10: ampgrant.wire.v1.ConnectorAccount
+	(*IdleAccount)(nil),        // 11: ampgrant.wire.v1.IdleAccount
+	(*SessionAccount)(nil),     // 12: ampgrant.wire.v1.SessionAccount
+	(*DepotAccount)(nil),       // 13: ampgrant.wire.v1.DepotAccount
+	(*FormerReports)(nil),      // 14: ampgrant.wire.v1.FormerReports
+	(*ConnectorHandovers)(nil), // 15: ampgrant.wire.v1.ConnectorHandovers
+	(*ConnectorHandover)(nil),  // 16: ampgrant.wire.v1.ConnectorHandover
+	(*EnergyUsage)(nil),        // 17: ampgrant.wire.v1.EnergyUsage
+	(*EnergyQuery)(nil),        // 18: ampgrant.wire.v1.EnergyQuery
+	(*EnergyPage)(nil),         // 19: ampgrant.wire.v1.EnergyPage
+	nil,                        // 20: ampgrant.wire.v1.DepotContext.LabelsEntry
+	nil,                        // 21: ampgrant.wire.v1.EnergyQuery.TokenLabelsEntry
 }
 var file_ampgrant_wire_v1_energy_proto_depIdxs = []int32{
 	2,  // 0: ampgrant.wire.v1.EnergyReport.context:type_name -> ampgrant.wire.v1.DepotContext
 	5,  // 1: ampgrant.wire.v1.EnergyReport.connectors:type_name -> ampgrant.wire.v1.ConnectorReadings
 	4,  // 2: ampgrant.wire.v1.EnergyReport.base_loads:type_name -> ampgrant.wire.v1.BaseLoadSum
 	3,  // 3: ampgrant.wire.v1.EnergyReport.prices:type_name -> ampgrant.wire.v1.EnergyPrice
-	16, // 4: ampgrant.wire.v1.DepotContext.labels:type_name -> ampgrant.wire.v1.DepotContext.LabelsEntry
+	20, // 4: ampgrant.wire.v1.DepotContext.labels:type_name -> ampgrant.wire.v1.DepotContext.LabelsEntry
 	6,  // 5: ampgrant.wire.v1.ConnectorReadings.readings:type_name -> ampgrant.wire.v1.SessionReading
 	7,  // 6: ampgrant.wire.v1.ChargingSession.amount:type_name -> ampgrant.wire.v1.EnergyAmount
 	7,  // 7: ampgrant.wire.v1.EnergyInterval.amount:type_name -> ampgrant.wire.v1.EnergyAmount
-	11, // 8: ampgrant.wire.v1.ConnectorAccount.sessions:type_name -> ampgrant.wire.v1.SessionAccount
-	6,  // 9: ampgrant.wire.v1.SessionAccount.reading:type_name -> ampgrant.wire.v1.SessionReading
-	0,  // 10: ampgrant.wire.v1.EnergyQuery.kind:type_name -> ampgrant.wire.v1.EnergyQuery.Kind
-	17, // 11: ampgrant.wire.v1.EnergyQuery.token_labels:type_name -> ampgrant.wire.v1.EnergyQuery.TokenLabelsEntry
-	9,  // 12: ampgrant.wire.v1.EnergyPage.intervals:type_name -> ampgrant.wire.v1.EnergyInterval
-	8,  // 13: ampgrant.wire.v1.EnergyPage.sessions:type_name -> ampgrant.wire.v1.ChargingSession
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	12, // 8: ampgrant.wire.v1.ConnectorAccount.sessions:type_name -> ampgrant.wire.v1.SessionAccount
+	11, // 9: ampgrant.wire.v1.ConnectorAccount.first_idle:type_name -> ampgrant.wire.v1.IdleAccount
+	6,  // 10: ampgrant.wire.v1.SessionAccount.reading:type_name -> ampgrant.wire.v1.SessionReading
+	11, // 11: ampgrant.wire.v1.SessionAccount.idle:type_name -> ampgrant.wire.v1.IdleAccount
+	13, // 12: ampgrant.wire.v1.FormerReports.positions:type_name -> ampgrant.wire.v1.DepotAccount
+	16, // 13: ampgrant.wire.v1.ConnectorHandovers.handovers:type_name -> ampgrant.wire.v1.ConnectorHandover
+	6,  // 14: ampgrant.wire.v1.ConnectorHandover.first_reading:type_name -> ampgrant.wire.v1.SessionReading
+	6,  // 15: ampgrant.wire.v1.ConnectorHandover.former_reading:type_name -> ampgrant.wire.v1.SessionReading
+	12, // 16: ampgrant.wire.v1.ConnectorHandover.former_session:type_name -> ampgrant.wire.v1.SessionAccount
+	0,  // 17: ampgrant.wire.v1.EnergyQuery.kind:type_name -> ampgrant.wire.v1.EnergyQuery.Kind
+	21, // 18: ampgrant.wire.v1.EnergyQuery.token_labels:type_name -> ampgrant.wire.v1.EnergyQuery.TokenLabelsEntry
+	9,  // 19: ampgrant.wire.v1.EnergyPage.intervals:type_name -> ampgrant.wire.v1.EnergyInterval
+	8,  // 20: ampgrant.wire.v1.EnergyPage.sessions:type_name -> ampgrant.wire.v1.ChargingSession
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_energy_proto_init() }
@@ -1490,7 +1811,7 @@ func file_ampgrant_wire_v1_energy_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_energy_proto_rawDesc), len(file_ampgrant_wire_v1_energy_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

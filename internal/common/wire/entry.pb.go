@@ -37,6 +37,8 @@ const (
 	ControllerCommand_ACTION_BALANCE ControllerCommand_Action = 5
 	// Moves max_moved_charger_count of the controller's chargers to other controllers.
 	ControllerCommand_ACTION_HAND_OVER ControllerCommand_Action = 6
+	// Sets share_reduction_percent, and takes a step of a balancing.
+	ControllerCommand_ACTION_SET_SHARE ControllerCommand_Action = 7
 )
 
 // Enum value maps for ControllerCommand_Action.
@@ -49,6 +51,7 @@ var (
 		4: "ACTION_RESUME",
 		5: "ACTION_BALANCE",
 		6: "ACTION_HAND_OVER",
+		7: "ACTION_SET_SHARE",
 	}
 	ControllerCommand_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED": 0,
@@ -58,6 +61,7 @@ var (
 		"ACTION_RESUME":      4,
 		"ACTION_BALANCE":     5,
 		"ACTION_HAND_OVER":   6,
+		"ACTION_SET_SHARE":   7,
 	}
 )
 
@@ -497,6 +501,8 @@ type ControllerCommand struct {
 	IsDraining bool `protobuf:"varint,6,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	// For ACTION_REGISTER: no depot moves for the sake of balance until the next ACTION_BALANCE.
 	DefersBalancing bool `protobuf:"varint,7,opt,name=defers_balancing,json=defersBalancing,proto3" json:"defers_balancing,omitempty"`
+	// For ACTION_SET_SHARE. See ControllerEntry.
+	ShareReductionPercent uint32 `protobuf:"varint,8,opt,name=share_reduction_percent,json=shareReductionPercent,proto3" json:"share_reduction_percent,omitempty"`
 	// For ACTION_REGISTER of a site node.
 	Site          *Site `protobuf:"bytes,40,opt,name=site,proto3" json:"site,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -580,6 +586,13 @@ func (x *ControllerCommand) GetDefersBalancing() bool {
 		return x.DefersBalancing
 	}
 	return false
+}
+
+func (x *ControllerCommand) GetShareReductionPercent() uint32 {
+	if x != nil {
+		return x.ShareReductionPercent
+	}
+	return 0
 }
 
 func (x *ControllerCommand) GetSite() *Site {
@@ -823,7 +836,7 @@ const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\bkey_hash\x18\x05 \x01(\fR\akeyHash\x12\x1b\n" +
 	"\tbody_hash\x18\x06 \x01(\x06R\bbodyHash\x123\n" +
 	"\arefusal\x18\a \x01(\v2\x19.ampgrant.wire.v1.RefusalR\arefusal\x120\n" +
-	"\x14released_body_hashes\x18\b \x03(\x06R\x12releasedBodyHashes\"\xf0\x03\n" +
+	"\x14released_body_hashes\x18\b \x03(\x06R\x12releasedBodyHashes\"\xbe\x04\n" +
 	"\x11ControllerCommand\x12B\n" +
 	"\x06action\x18\x01 \x01(\x0e2*.ampgrant.wire.v1.ControllerCommand.ActionR\x06action\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -832,8 +845,9 @@ const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\x17max_moved_charger_count\x18\x05 \x01(\rR\x14maxMovedChargerCount\x12\x1f\n" +
 	"\vis_draining\x18\x06 \x01(\bR\n" +
 	"isDraining\x12)\n" +
-	"\x10defers_balancing\x18\a \x01(\bR\x0fdefersBalancing\x12*\n" +
-	"\x04site\x18( \x01(\v2\x16.ampgrant.wire.v1.SiteR\x04site\"\x97\x01\n" +
+	"\x10defers_balancing\x18\a \x01(\bR\x0fdefersBalancing\x126\n" +
+	"\x17share_reduction_percent\x18\b \x01(\rR\x15shareReductionPercent\x12*\n" +
+	"\x04site\x18( \x01(\v2\x16.ampgrant.wire.v1.SiteR\x04site\"\xad\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fACTION_REGISTER\x10\x01\x12\x10\n" +
@@ -841,7 +855,8 @@ const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\rACTION_EXPIRE\x10\x03\x12\x11\n" +
 	"\rACTION_RESUME\x10\x04\x12\x12\n" +
 	"\x0eACTION_BALANCE\x10\x05\x12\x14\n" +
-	"\x10ACTION_HAND_OVER\x10\x06\"P\n" +
+	"\x10ACTION_HAND_OVER\x10\x06\x12\x14\n" +
+	"\x10ACTION_SET_SHARE\x10\a\"P\n" +
 	"\fExpectedNode\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +

@@ -193,6 +193,7 @@ func (m *ControllerCommand) CloneVT() *ControllerCommand {
 	r.MaxMovedChargerCount = m.MaxMovedChargerCount
 	r.IsDraining = m.IsDraining
 	r.DefersBalancing = m.DefersBalancing
+	r.ShareReductionPercent = m.ShareReductionPercent
 	r.Site = m.Site.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -602,6 +603,9 @@ func (this *ControllerCommand) EqualVT(that *ControllerCommand) bool {
 		return false
 	}
 	if this.DefersBalancing != that.DefersBalancing {
+		return false
+	}
+	if this.ShareReductionPercent != that.ShareReductionPercent {
 		return false
 	}
 	if !this.Site.EqualVT(that.Site) {
@@ -1180,6 +1184,11 @@ func (m *ControllerCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.ShareReductionPercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShareReductionPercent))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.DefersBalancing {
 		i--
 		if m.DefersBalancing {
@@ -1604,6 +1613,9 @@ func (m *ControllerCommand) SizeVT() (n int) {
 	}
 	if m.DefersBalancing {
 		n += 2
+	}
+	if m.ShareReductionPercent != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShareReductionPercent))
 	}
 	if m.Site != nil {
 		l = m.Site.SizeVT()
@@ -3029,6 +3041,25 @@ func (m *ControllerCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DefersBalancing = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShareReductionPercent", wireType)
+			}
+			m.ShareReductionPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShareReductionPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Site", wireType)

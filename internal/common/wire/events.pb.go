@@ -37,7 +37,7 @@ const (
 	DepotEvent_KIND_ENFORCEMENT DepotEvent_Kind = 4
 	// The state is the reason of the shortfall.
 	DepotEvent_KIND_RISK DepotEvent_Kind = 5
-	// The owner has dropped events. It has no subject and no state.
+	// An owner or the store has dropped events. It has no subject and no state.
 	DepotEvent_KIND_GAP DepotEvent_Kind = 6
 )
 
@@ -299,7 +299,7 @@ func (x *DepotEvent) GetEpoch() uint64 {
 type EventReport struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	DepotId string                 `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
-	// The store ignores a report unless these two are above those of every earlier one.
+	// The store ignores a report unless its number is above that of every earlier one of its epoch.
 	Epoch         uint64            `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Number        uint64            `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
 	UnixMicros    int64             `protobuf:"varint,4,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`

@@ -571,7 +571,9 @@ type Delivery struct {
 	ConnectionId uint64                 `protobuf:"varint,1,opt,name=connection_id,json=connectionId,proto3" json:"connection_id,omitempty"`
 	Lane         Lane                   `protobuf:"varint,2,opt,name=lane,proto3,enum=ampgrant.wire.v1.Lane" json:"lane,omitempty"`
 	// A Grant, a Fence or a Close.
-	Frame         *chargerpb.Downlink `protobuf:"bytes,3,opt,name=frame,proto3" json:"frame,omitempty"`
+	Frame *chargerpb.Downlink `protobuf:"bytes,3,opt,name=frame,proto3" json:"frame,omitempty"`
+	// The frame is a repetition, and the charger's usual path is at another gateway that answers. An overloaded gateway may drop it.
+	IsSpare       bool `protobuf:"varint,4,opt,name=is_spare,json=isSpare,proto3" json:"is_spare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -627,6 +629,13 @@ func (x *Delivery) GetFrame() *chargerpb.Downlink {
 	return nil
 }
 
+func (x *Delivery) GetIsSpare() bool {
+	if x != nil {
+		return x.IsSpare
+	}
+	return false
+}
+
 var File_ampgrant_wire_v1_relay_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_relay_proto_rawDesc = "" +
@@ -678,11 +687,12 @@ const file_ampgrant_wire_v1_relay_proto_rawDesc = "" +
 	"\n" +
 	"charger_id\x18\x01 \x01(\tR\tchargerId\x12\x1b\n" +
 	"\tdevice_id\x18\x02 \x01(\fR\bdeviceId\x12,\n" +
-	"\x12retired_device_ids\x18\x03 \x03(\fR\x10retiredDeviceIds\"\x90\x01\n" +
+	"\x12retired_device_ids\x18\x03 \x03(\fR\x10retiredDeviceIds\"\xab\x01\n" +
 	"\bDelivery\x12#\n" +
 	"\rconnection_id\x18\x01 \x01(\x04R\fconnectionId\x12*\n" +
 	"\x04lane\x18\x02 \x01(\x0e2\x16.ampgrant.wire.v1.LaneR\x04lane\x123\n" +
-	"\x05frame\x18\x03 \x01(\v2\x1d.ampgrant.charger.v1.DownlinkR\x05frame*7\n" +
+	"\x05frame\x18\x03 \x01(\v2\x1d.ampgrant.charger.v1.DownlinkR\x05frame\x12\x19\n" +
+	"\bis_spare\x18\x04 \x01(\bR\aisSpare*7\n" +
 	"\x04Lane\x12\x10\n" +
 	"\fLANE_ROUTINE\x10\x00\x12\f\n" +
 	"\bLANE_CUT\x10\x01\x12\x0f\n" +

@@ -231,6 +231,7 @@ func (m *Delivery) CloneVT() *Delivery {
 	r := new(Delivery)
 	r.ConnectionId = m.ConnectionId
 	r.Lane = m.Lane
+	r.IsSpare = m.IsSpare
 	if rhs := m.Frame; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *chargerpb.Downlink }); ok {
 			r.Frame = vtpb.CloneVT()
@@ -567,6 +568,9 @@ func (this *Delivery) EqualVT(that *Delivery) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Frame, that.Frame) {
+		return false
+	}
+	if this.IsSpare != that.IsSpare {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1108,6 +1112,16 @@ func (m *Delivery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsSpare {
+		i--
+		if m.IsSpare {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Frame != nil {
 		if vtmsg, ok := interface{}(m.Frame).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -1401,6 +1415,9 @@ func (m *Delivery) SizeVT() (n int) {
 			l = proto.Size(m.Frame)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsSpare {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2830,6 +2847,26 @@ func (m *Delivery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSpare", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSpare = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

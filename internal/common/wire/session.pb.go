@@ -42,9 +42,11 @@ type SessionRequest struct {
 	// all updates before it. The store throttles routine writes while it falls behind.
 	AppliedConfirmationNumber uint64 `protobuf:"varint,6,opt,name=applied_confirmation_number,json=appliedConfirmationNumber,proto3" json:"applied_confirmation_number,omitempty"`
 	// The answer to SessionUpdate.witness_request.
-	Witnesses     []*EpochWitness `protobuf:"bytes,141,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Witnesses []*EpochWitness `protobuf:"bytes,141,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// Set with confirmation_number: 0 while the controller has spare CPU, and 100 while it has none.
+	CpuScarcityPercent uint32 `protobuf:"varint,7,opt,name=cpu_scarcity_percent,json=cpuScarcityPercent,proto3" json:"cpu_scarcity_percent,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SessionRequest) Reset() {
@@ -124,6 +126,13 @@ func (x *SessionRequest) GetWitnesses() []*EpochWitness {
 		return x.Witnesses
 	}
 	return nil
+}
+
+func (x *SessionRequest) GetCpuScarcityPercent() uint32 {
+	if x != nil {
+		return x.CpuScarcityPercent
+	}
+	return 0
 }
 
 type SessionOpen struct {
@@ -666,7 +675,9 @@ type Assignment struct {
 	// Only beside is_unconfirmed. No lease may be extended past their first start.
 	LostCaps *LostCaps `protobuf:"bytes,141,opt,name=lost_caps,json=lostCaps,proto3" json:"lost_caps,omitempty"`
 	// The owner is a site node, and the depot gets no other until it has stopped (D8).
-	IsDelegated   bool `protobuf:"varint,40,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
+	IsDelegated bool `protobuf:"varint,40,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
+	// The owner is a central controller, and a site node may still grant to the chargers of the delegated records (D7).
+	IsTakeover    bool `protobuf:"varint,41,opt,name=is_takeover,json=isTakeover,proto3" json:"is_takeover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -767,6 +778,13 @@ func (x *Assignment) GetLostCaps() *LostCaps {
 func (x *Assignment) GetIsDelegated() bool {
 	if x != nil {
 		return x.IsDelegated
+	}
+	return false
+}
+
+func (x *Assignment) GetIsTakeover() bool {
+	if x != nil {
+		return x.IsTakeover
 	}
 	return false
 }
@@ -1411,7 +1429,7 @@ var File_ampgrant_wire_v1_session_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\n" +
-	"\x1eampgrant/wire/v1/session.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1fampgrant/wire/v1/planning.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1bampgrant/wire/v1/site.proto\x1a\x1campgrant/wire/v1/total.proto\"\xe2\x02\n" +
+	"\x1eampgrant/wire/v1/session.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1fampgrant/wire/v1/planning.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1bampgrant/wire/v1/site.proto\x1a\x1campgrant/wire/v1/total.proto\"\x94\x03\n" +
 	"\x0eSessionRequest\x121\n" +
 	"\x04open\x18\x01 \x01(\v2\x1d.ampgrant.wire.v1.SessionOpenR\x04open\x12/\n" +
 	"\x13confirmation_number\x18\x02 \x01(\x04R\x12confirmationNumber\x124\n" +
@@ -1419,7 +1437,8 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x05drain\x18\x04 \x01(\bR\x05drain\x12\x1b\n" +
 	"\thand_over\x18\x05 \x01(\bR\bhandOver\x12>\n" +
 	"\x1bapplied_confirmation_number\x18\x06 \x01(\x04R\x19appliedConfirmationNumber\x12=\n" +
-	"\twitnesses\x18\x8d\x01 \x03(\v2\x1e.ampgrant.wire.v1.EpochWitnessR\twitnessesJ\x04\bF\x10G\"\xc4\x02\n" +
+	"\twitnesses\x18\x8d\x01 \x03(\v2\x1e.ampgrant.wire.v1.EpochWitnessR\twitnesses\x120\n" +
+	"\x14cpu_scarcity_percent\x18\a \x01(\rR\x12cpuScarcityPercentJ\x04\bF\x10G\"\xc4\x02\n" +
 	"\vSessionOpen\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -1469,7 +1488,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x11saved_unix_micros\x18_ \x01(\x03R\x0fsavedUnixMicros\x124\n" +
 	"\x05clock\x18n \x01(\v2\x1e.ampgrant.wire.v1.ClockReadingR\x05clock\x12=\n" +
 	"\bplanning\x18\xaa\x01 \x01(\v2 .ampgrant.wire.v1.PlanningUpdateR\bplanning\x12E\n" +
-	"\x0fopen_delegation\x18( \x01(\v2\x1c.ampgrant.wire.v1.DelegationR\x0eopenDelegation\"\xf7\x03\n" +
+	"\x0fopen_delegation\x18( \x01(\v2\x1c.ampgrant.wire.v1.DelegationR\x0eopenDelegation\"\x98\x04\n" +
 	"\n" +
 	"Assignment\x12-\n" +
 	"\x05depot\x18\x01 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x05depot\x12=\n" +
@@ -1482,7 +1501,9 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x19are_sum_ceilings_outdated\x18\r \x01(\bR\x16areSumCeilingsOutdated\x123\n" +
 	"\x16step_free_sum_ceilings\x18\x0f \x03(\x05R\x13stepFreeSumCeilings\x128\n" +
 	"\tlost_caps\x18\x8d\x01 \x01(\v2\x1a.ampgrant.wire.v1.LostCapsR\blostCaps\x12!\n" +
-	"\fis_delegated\x18( \x01(\bR\visDelegatedJ\x04\bQ\x10R\"\xfd\x01\n" +
+	"\fis_delegated\x18( \x01(\bR\visDelegated\x12\x1f\n" +
+	"\vis_takeover\x18) \x01(\bR\n" +
+	"isTakeoverJ\x04\bQ\x10R\"\xfd\x01\n" +
 	"\x0fDrainingCharger\x123\n" +
 	"\acharger\x18\x01 \x01(\v2\x19.ampgrant.wire.v1.ChargerR\acharger\x12\x1f\n" +
 	"\vcircuit_ids\x18\x02 \x03(\tR\n" +

@@ -29,6 +29,7 @@ func (m *SessionRequest) CloneVT() *SessionRequest {
 	r.Drain = m.Drain
 	r.HandOver = m.HandOver
 	r.AppliedConfirmationNumber = m.AppliedConfirmationNumber
+	r.CpuScarcityPercent = m.CpuScarcityPercent
 	if rhs := m.Writes; rhs != nil {
 		tmpContainer := make([]*DepotWrite, len(rhs))
 		for k, v := range rhs {
@@ -233,6 +234,7 @@ func (m *Assignment) CloneVT() *Assignment {
 	r.AreSumCeilingsOutdated = m.AreSumCeilingsOutdated
 	r.LostCaps = m.LostCaps.CloneVT()
 	r.IsDelegated = m.IsDelegated
+	r.IsTakeover = m.IsTakeover
 	if rhs := m.Draining; rhs != nil {
 		tmpContainer := make([]*DrainingCharger, len(rhs))
 		for k, v := range rhs {
@@ -486,6 +488,9 @@ func (this *SessionRequest) EqualVT(that *SessionRequest) bool {
 		return false
 	}
 	if this.AppliedConfirmationNumber != that.AppliedConfirmationNumber {
+		return false
+	}
+	if this.CpuScarcityPercent != that.CpuScarcityPercent {
 		return false
 	}
 	if len(this.Witnesses) != len(that.Witnesses) {
@@ -885,6 +890,9 @@ func (this *Assignment) EqualVT(that *Assignment) bool {
 	if this.IsDelegated != that.IsDelegated {
 		return false
 	}
+	if this.IsTakeover != that.IsTakeover {
+		return false
+	}
 	if !this.LostCaps.EqualVT(that.LostCaps) {
 		return false
 	}
@@ -1241,6 +1249,11 @@ func (m *SessionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xea
 		}
+	}
+	if m.CpuScarcityPercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CpuScarcityPercent))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.AppliedConfirmationNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedConfirmationNumber))
@@ -1819,6 +1832,18 @@ func (m *Assignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xea
+	}
+	if m.IsTakeover {
+		i--
+		if m.IsTakeover {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.IsDelegated {
 		i--
@@ -2569,6 +2594,9 @@ func (m *SessionRequest) SizeVT() (n int) {
 	if m.AppliedConfirmationNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedConfirmationNumber))
 	}
+	if m.CpuScarcityPercent != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CpuScarcityPercent))
+	}
 	if len(m.Witnesses) > 0 {
 		for _, e := range m.Witnesses {
 			l = e.SizeVT()
@@ -2827,6 +2855,9 @@ func (m *Assignment) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.IsDelegated {
+		n += 3
+	}
+	if m.IsTakeover {
 		n += 3
 	}
 	if m.LostCaps != nil {
@@ -3247,6 +3278,25 @@ func (m *SessionRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AppliedConfirmationNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CpuScarcityPercent", wireType)
+			}
+			m.CpuScarcityPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CpuScarcityPercent |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5053,6 +5103,26 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDelegated = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTakeover", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTakeover = bool(v != 0)
 		case 141:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostCaps", wireType)

@@ -13,6 +13,8 @@ const (
 	SiteHeartbeatInterval = 2 * time.Second
 	// SiteSilenceTimeout is the silence after which either end takes the uplink for broken.
 	SiteSilenceTimeout = 5 * time.Second
+	// MaxSiteClockLead bounds the dates of a site's reports, by which the records of all depots expire. The store defers a later one.
+	MaxSiteClockLead = time.Hour
 )
 
 // NewRecordClientID turns random into the id of a client of the record store. A site's id begins with a hash of siteDepotID

@@ -1129,6 +1129,7 @@ func (m *ControllerEntry) CloneVT() *ControllerEntry {
 	r.Incarnation = m.Incarnation
 	r.Address = m.Address
 	r.Draining = m.Draining
+	r.ShareReductionPercent = m.ShareReductionPercent
 	r.Site = m.Site.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1152,6 +1153,7 @@ func (m *DepotEntry) CloneVT() *DepotEntry {
 	r.IsHeld = m.IsHeld
 	r.IsDelegated = m.IsDelegated
 	r.Outage = m.Outage.CloneVT()
+	r.Takeover = m.Takeover.CloneVT()
 	if rhs := m.Labels; rhs != nil {
 		tmpContainer := make(map[string]string, len(rhs))
 		for k, v := range rhs {
@@ -3163,6 +3165,9 @@ func (this *ControllerEntry) EqualVT(that *ControllerEntry) bool {
 	if this.Draining != that.Draining {
 		return false
 	}
+	if this.ShareReductionPercent != that.ShareReductionPercent {
+		return false
+	}
 	if !this.Site.EqualVT(that.Site) {
 		return false
 	}
@@ -3207,6 +3212,9 @@ func (this *DepotEntry) EqualVT(that *DepotEntry) bool {
 		return false
 	}
 	if !this.Outage.EqualVT(that.Outage) {
+		return false
+	}
+	if !this.Takeover.EqualVT(that.Takeover) {
 		return false
 	}
 	if this.IsHeld != that.IsHeld {
@@ -6140,6 +6148,11 @@ func (m *ControllerEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.ShareReductionPercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShareReductionPercent))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Draining {
 		i--
 		if m.Draining {
@@ -6213,6 +6226,18 @@ func (m *DepotEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.Takeover != nil {
+		size, err := m.Takeover.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.Outage != nil {
 		size, err := m.Outage.MarshalToSizedBufferVT(dAtA[:i])
@@ -7683,6 +7708,9 @@ func (m *ControllerEntry) SizeVT() (n int) {
 	if m.Draining {
 		n += 2
 	}
+	if m.ShareReductionPercent != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShareReductionPercent))
+	}
 	if m.Site != nil {
 		l = m.Site.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -7721,6 +7749,10 @@ func (m *DepotEntry) SizeVT() (n int) {
 	}
 	if m.Outage != nil {
 		l = m.Outage.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Takeover != nil {
+		l = m.Takeover.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsHeld {
@@ -15120,6 +15152,25 @@ func (m *ControllerEntry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Draining = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShareReductionPercent", wireType)
+			}
+			m.ShareReductionPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShareReductionPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Site", wireType)
@@ -15470,6 +15521,42 @@ func (m *DepotEntry) UnmarshalVT(dAtA []byte) error {
 				m.Outage = &SiteOutage{}
 			}
 			if err := m.Outage.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 42:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Takeover", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Takeover == nil {
+				m.Takeover = &SiteTakeover{}
+			}
+			if err := m.Takeover.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -56,10 +56,10 @@ func (b *Budget) IsReported() bool {
 	return b.ReportedVersion != 0 && b.HeldFromUnixMicros != rules.Never
 }
 
-// HasCurrentReport is IsReported, except for a clamped report, and from a budget's start until its owner has reported on that. A jump
+// HasCurrentReport is IsReported, except for an unproven report, and from a budget's start until its owner has reported on that. A jump
 // of the clock may have started it before the chargers' steps, which only the owner can tell.
 func (b *Budget) HasCurrentReport() bool {
-	return b.IsReported() && !b.IsClamped && (b.IsScheduled || b.HeldFromUnixMicros == 0)
+	return b.IsReported() && !b.IsUnproven && (b.IsScheduled || b.HeldFromUnixMicros == 0)
 }
 
 // AddVehicle accounts for a vehicle that charges from startAmps on, in all but the sums.

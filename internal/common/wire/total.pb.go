@@ -27,9 +27,11 @@ const (
 // this file are those of the most loaded phase of the depot's root circuit. Like any
 // cap, a budget includes the base load.
 type BudgetReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Demand        *DepotDemand           `protobuf:"bytes,1,opt,name=demand,proto3" json:"demand,omitempty"`
-	Usages        []*BudgetUsage         `protobuf:"bytes,2,rep,name=usages,proto3" json:"usages,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Demand *DepotDemand           `protobuf:"bytes,1,opt,name=demand,proto3" json:"demand,omitempty"`
+	Usages []*BudgetUsage         `protobuf:"bytes,2,rep,name=usages,proto3" json:"usages,omitempty"`
+	// Set alone, by a site node that cannot measure its budgets. It withdraws its earlier reports as proof (D9).
+	IsWithdrawal  bool `protobuf:"varint,3,opt,name=is_withdrawal,json=isWithdrawal,proto3" json:"is_withdrawal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -76,6 +78,13 @@ func (x *BudgetReport) GetUsages() []*BudgetUsage {
 		return x.Usages
 	}
 	return nil
+}
+
+func (x *BudgetReport) GetIsWithdrawal() bool {
+	if x != nil {
+		return x.IsWithdrawal
+	}
+	return false
 }
 
 // DepotDemand is what a depot would take beside its fixed current if it had no budgets.
@@ -330,7 +339,7 @@ type BudgetUsage struct {
 	MaxBaseLoadAmps int32 `protobuf:"varint,7,opt,name=max_base_load_amps,json=maxBaseLoadAmps,proto3" json:"max_base_load_amps,omitempty"`
 	// As in a Budget.
 	IsEstimate bool `protobuf:"varint,8,opt,name=is_estimate,json=isEstimate,proto3" json:"is_estimate,omitempty"`
-	// Set by the store, as in a Budget.
+	// Set by the store if it has lowered held_amps of a site node's report (D12).
 	IsClamped     bool `protobuf:"varint,40,opt,name=is_clamped,json=isClamped,proto3" json:"is_clamped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -463,8 +472,8 @@ type Budget struct {
 	// The part of amps and held_amps that does not count against the total: the fallbacks of
 	// the chargers which drain elsewhere, and which another of the total's depots counts too.
 	DuplicateAmps int32 `protobuf:"varint,43,opt,name=duplicate_amps,json=duplicateAmps,proto3" json:"duplicate_amps,omitempty"`
-	// A site node has reported more than held_amps, which is its rating (D12). Such a report proves no total.
-	IsClamped bool `protobuf:"varint,44,opt,name=is_clamped,json=isClamped,proto3" json:"is_clamped,omitempty"`
+	// The depot may hold more than held_amps: its site node's latest report was clamped (D12) or withdrawn (D9).
+	IsUnproven bool `protobuf:"varint,44,opt,name=is_unproven,json=isUnproven,proto3" json:"is_unproven,omitempty"`
 	// What amps would be if no charging plan deferred current. It is absent while none does. A plan that went
 	// by amps would take its own deferral for a lack of capacity, and end it.
 	UndeferredAmps *int32 `protobuf:"varint,45,opt,name=undeferred_amps,json=undeferredAmps,proto3,oneof" json:"undeferred_amps,omitempty"`
@@ -621,9 +630,9 @@ func (x *Budget) GetDuplicateAmps() int32 {
 	return 0
 }
 
-func (x *Budget) GetIsClamped() bool {
+func (x *Budget) GetIsUnproven() bool {
 	if x != nil {
-		return x.IsClamped
+		return x.IsUnproven
 	}
 	return false
 }
@@ -899,10 +908,11 @@ var File_ampgrant_wire_v1_total_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/total.proto\x12\x10ampgrant.wire.v1\"|\n" +
+	"\x1campgrant/wire/v1/total.proto\x12\x10ampgrant.wire.v1\"\xa1\x01\n" +
 	"\fBudgetReport\x125\n" +
 	"\x06demand\x18\x01 \x01(\v2\x1d.ampgrant.wire.v1.DepotDemandR\x06demand\x125\n" +
-	"\x06usages\x18\x02 \x03(\v2\x1d.ampgrant.wire.v1.BudgetUsageR\x06usages\"\xe3\x04\n" +
+	"\x06usages\x18\x02 \x03(\v2\x1d.ampgrant.wire.v1.BudgetUsageR\x06usages\x12#\n" +
+	"\ris_withdrawal\x18\x03 \x01(\bR\fisWithdrawal\"\xe3\x04\n" +
 	"\vDepotDemand\x12!\n" +
 	"\fminimum_amps\x18\x01 \x01(\x05R\vminimumAmps\x12!\n" +
 	"\fvehicle_amps\x18\x02 \x01(\x05R\vvehicleAmps\x12!\n" +
@@ -941,7 +951,7 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\vis_estimate\x18\b \x01(\bR\n" +
 	"isEstimate\x12\x1d\n" +
 	"\n" +
-	"is_clamped\x18( \x01(\bR\tisClamped\"\xc6\x05\n" +
+	"is_clamped\x18( \x01(\bR\tisClamped\"\xc8\x05\n" +
 	"\x06Budget\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x12\n" +
 	"\x04amps\x18\x02 \x01(\x05R\x04amps\x12\x18\n" +
@@ -962,9 +972,9 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\rfits_minimums\x18\x0e \x01(\bR\ffitsMinimums\x12%\n" +
 	"\x0eavailable_amps\x18\x0f \x01(\x05R\ravailableAmps\x12$\n" +
 	"\x0eheld_in_backup\x18( \x01(\bR\fheldInBackup\x12%\n" +
-	"\x0eduplicate_amps\x18+ \x01(\x05R\rduplicateAmps\x12\x1d\n" +
-	"\n" +
-	"is_clamped\x18, \x01(\bR\tisClamped\x12,\n" +
+	"\x0eduplicate_amps\x18+ \x01(\x05R\rduplicateAmps\x12\x1f\n" +
+	"\vis_unproven\x18, \x01(\bR\n" +
+	"isUnproven\x12,\n" +
 	"\x0fundeferred_amps\x18- \x01(\x05H\x00R\x0eundeferredAmps\x88\x01\x01B\x12\n" +
 	"\x10_undeferred_amps\"\x9d\x01\n" +
 	"\fStoredTotals\x125\n" +

@@ -25,6 +25,7 @@ func (m *BudgetReport) CloneVT() *BudgetReport {
 	}
 	r := new(BudgetReport)
 	r.Demand = m.Demand.CloneVT()
+	r.IsWithdrawal = m.IsWithdrawal
 	if rhs := m.Usages; rhs != nil {
 		tmpContainer := make([]*BudgetUsage, len(rhs))
 		for k, v := range rhs {
@@ -143,7 +144,7 @@ func (m *Budget) CloneVT() *Budget {
 	r.AvailableAmps = m.AvailableAmps
 	r.HeldInBackup = m.HeldInBackup
 	r.DuplicateAmps = m.DuplicateAmps
-	r.IsClamped = m.IsClamped
+	r.IsUnproven = m.IsUnproven
 	if rhs := m.UndeferredAmps; rhs != nil {
 		tmpVal := *rhs
 		r.UndeferredAmps = &tmpVal
@@ -289,6 +290,9 @@ func (this *BudgetReport) EqualVT(that *BudgetReport) bool {
 				return false
 			}
 		}
+	}
+	if this.IsWithdrawal != that.IsWithdrawal {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -486,7 +490,7 @@ func (this *Budget) EqualVT(that *Budget) bool {
 	if this.DuplicateAmps != that.DuplicateAmps {
 		return false
 	}
-	if this.IsClamped != that.IsClamped {
+	if this.IsUnproven != that.IsUnproven {
 		return false
 	}
 	if p, q := this.UndeferredAmps, that.UndeferredAmps; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
@@ -696,6 +700,16 @@ func (m *BudgetReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsWithdrawal {
+		i--
+		if m.IsWithdrawal {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Usages) > 0 {
 		for iNdEx := len(m.Usages) - 1; iNdEx >= 0; iNdEx-- {
@@ -1012,9 +1026,9 @@ func (m *Budget) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe8
 	}
-	if m.IsClamped {
+	if m.IsUnproven {
 		i--
-		if m.IsClamped {
+		if m.IsUnproven {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1417,6 +1431,9 @@ func (m *BudgetReport) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.IsWithdrawal {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1592,7 +1609,7 @@ func (m *Budget) SizeVT() (n int) {
 	if m.DuplicateAmps != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DuplicateAmps))
 	}
-	if m.IsClamped {
+	if m.IsUnproven {
 		n += 3
 	}
 	if m.UndeferredAmps != nil {
@@ -1797,6 +1814,26 @@ func (m *BudgetReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsWithdrawal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsWithdrawal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2890,7 +2927,7 @@ func (m *Budget) UnmarshalVT(dAtA []byte) error {
 			}
 		case 44:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsClamped", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnproven", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2907,7 +2944,7 @@ func (m *Budget) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsClamped = bool(v != 0)
+			m.IsUnproven = bool(v != 0)
 		case 45:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UndeferredAmps", wireType)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/prefetch"
 	"github.com/veltra-depots/ampgrant/internal/common/deadlines"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
@@ -75,6 +76,18 @@ func (c *Connection) start(peer pki.Peer, version codec.Version, negotiated *ups
 	}
 	c.update(func(time.Time) {})
 	c.charger.Start(c)
+}
+
+// Prefetch implements prefetch.Node.
+func (c *Connection) Prefetch(depth int) {
+	if depth == 0 {
+		prefetch.Object(c)
+		return
+	}
+	if c.charger.Prefetch(depth - 1); c.mutex.TryLock() {
+		c.session.Prefetch(depth - 1)
+		c.mutex.Unlock()
+	}
 }
 
 // HandleMessage implements wsconn.Handler.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/prefetch"
 	"github.com/veltra-depots/ampgrant/internal/common/socket"
 	"github.com/veltra-depots/ampgrant/internal/gateway/tlsrecord"
 )
@@ -93,6 +94,7 @@ func (s *Set) Run(ctx context.Context, handle func(owners []any, isFull bool)) e
 			// If the descriptor was closed and reused, the read finds nothing.
 			if found := s.membersByDescriptor[descriptor]; found != nil {
 				ready = append(ready, found)
+				prefetch.Value(found)
 			}
 		}
 		s.mutex.Unlock()

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/prefetch"
 	"github.com/veltra-depots/ampgrant/internal/common/socket"
 	"github.com/veltra-depots/ampgrant/internal/gateway/tlsrecord"
 )
@@ -35,6 +36,19 @@ type Socket struct {
 	set            *Set
 	maxUnsentBytes int
 	handleClose    func()
+}
+
+// Prefetch implements prefetch.Node.
+func (s *Socket) Prefetch(depth int) {
+	switch {
+	case depth == 0:
+		prefetch.Object(s)
+	case depth == 1:
+		prefetch.Value(s.layer)
+	case depth == 2 && s.mutex.TryLock():
+		s.layer.PrefetchKeys()
+		s.mutex.Unlock()
+	}
 }
 
 // Resume makes Set.Run report owner whenever AppendAvailable has data or an error.

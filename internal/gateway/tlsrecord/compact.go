@@ -17,6 +17,8 @@ import (
 	"slices"
 
 	"golang.org/x/crypto/chacha20poly1305"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/prefetch"
 )
 
 // These are from RFC 8446, whose sections the comments below cite.
@@ -303,4 +305,9 @@ func (l *compactLayer) SealAlert(records []byte) []byte {
 		return l.outbound.sealRecord(records, typeAlert, []byte{levelFatal, byte(alert)})
 	}
 	return l.outbound.sealRecord(records, typeAlert, []byte{levelWarning, alertCloseNotify})
+}
+
+func (l *compactLayer) PrefetchKeys() {
+	prefetch.Value(l.inbound.aead)
+	prefetch.Value(l.outbound.aead)
 }

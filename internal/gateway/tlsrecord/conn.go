@@ -35,6 +35,8 @@ type Layer interface {
 	Seal(records, plaintext []byte) ([]byte, error)
 	// SealAlert appends the last record: the alert for the error of Open, or else close_notify.
 	SealAlert(records []byte) []byte
+	// PrefetchKeys only makes the next Open and Seal faster.
+	PrefetchKeys()
 }
 
 // Conn is a blocking connection whose handshake is complete. One Read may overlap one Write.
@@ -239,6 +241,8 @@ func (l *libraryLayer) Seal(records, plaintext []byte) ([]byte, error) {
 	records, l.adapter.output = l.adapter.output, nil
 	return records, err
 }
+
+func (*libraryLayer) PrefetchKeys() {}
 
 func (l *libraryLayer) SealAlert(records []byte) []byte {
 	_ = l.secured.CloseWrite() // It fails only if an alert is in the output already.

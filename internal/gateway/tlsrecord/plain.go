@@ -17,3 +17,6 @@ func (Plain) Seal(records, plaintext []byte) ([]byte, error) {
 func (Plain) SealAlert(records []byte) []byte {
 	return records
 }
+
+// PrefetchKeys does nothing.
+func (Plain) PrefetchKeys() {}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/prefetch"
 	"github.com/veltra-depots/ampgrant/internal/gateway/polled"
 )
 
@@ -70,7 +71,7 @@ type Conn struct {
 // NewConn takes over a paused socket. Start begins to read it.
 func NewConn(socket *polled.Socket, upgraded Upgraded, largeMessagePermits *semaphore.Weighted) *Conn {
 	c := &Conn{socket: socket, isCompressed: upgraded.IsCompressed, isClient: upgraded.isClient}
-	c.reader = reader{conn: c, input: upgraded.Unread, limiter: rate.NewLimiter(BytesPerSecond, BurstBytes), largeMessagePermits: largeMessagePermits}
+	c.reader = reader{conn: c, input: upgraded.Unread, limiter: *rate.NewLimiter(BytesPerSecond, BurstBytes), largeMessagePermits: largeMessagePermits}
 	return c
 }
 
@@ -78,6 +79,20 @@ func NewConn(socket *polled.Socket, upgraded Upgraded, largeMessagePermits *sema
 func (c *Conn) Start(handler Handler) {
 	c.reader.handler = handler
 	go c.reader.catchUp(nil)
+}
+
+// Prefetch implements prefetch.Node. It leaves out the handler.
+func (c *Conn) Prefetch(depth int) {
+	if depth == 0 {
+		prefetch.Object(c)
+	} else {
+		c.socket.Prefetch(depth - 1)
+	}
+}
+
+// GetHandler returns that of Start. Only the event loop may call it.
+func (c *Conn) GetHandler() Handler {
+	return c.reader.handler
 }
 
 // WriteMessage sends a text message. After a failure the handler gets HandleEnd.

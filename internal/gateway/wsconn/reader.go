@@ -50,7 +50,7 @@ type reader struct {
 	isFragmented bool
 	compression  wsflate.MessageState
 
-	limiter *rate.Limiter
+	limiter rate.Limiter
 	// delay must pass before the next frame is handled.
 	delay               time.Duration
 	largeMessagePermits *semaphore.Weighted

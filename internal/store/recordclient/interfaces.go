@@ -27,6 +27,11 @@ var (
 	ErrAttemptInProgress = errors.New("an earlier holder of the billing queue waits for a reply")
 )
 
+// IsTransient reports whether a report that has failed with err may succeed later.
+func IsTransient(err error) bool {
+	return errors.Is(err, ErrUnavailable) || errors.Is(err, ErrFull)
+}
+
 // Claim is the right to append to one charger's queue and to deliver it. It is comparable.
 type Claim struct {
 	ChargerID string

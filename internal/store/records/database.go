@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
+	"github.com/veltra-depots/ampgrant/internal/common/pebbleguard"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
 	"github.com/veltra-depots/ampgrant/internal/store/core/recordstate"
@@ -16,9 +17,12 @@ import (
 )
 
 const (
-	blockCacheBytes = 64 << 20
+	// blockCacheBytes includes the memtables. The operating system caches the compressed blocks too.
+	blockCacheBytes = 24 << 20
 	memTableBytes   = 8 << 20
 	bloomBitsPerKey = 10
+	// Each flush spans all keys, so a compaction rewrites the whole base level. It is due after half this many flushes.
+	compactionThreshold = 12
 	// maxOpenFileCount leaves the process's descriptors to its connections.
 	maxOpenFileCount = 500
 )
@@ -42,18 +46,17 @@ type database struct {
 
 // openDatabase returns a database with one reference.
 func openDatabase(config engineConfig, path string, isReadOnly bool) (*database, error) {
-	options := &pebble.Options{
-		FS: engineFileSystem{config.fileSystem, engineLogger{config}}, Logger: engineLogger{config}, ReadOnly: isReadOnly, DisableWAL: true,
-		FormatMajorVersion: pebble.FormatColumnarBlocks,
-		CacheSize:          blockCacheBytes, MemTableSize: memTableBytes, MemTableStopWritesThreshold: 4, MaxOpenFiles: maxOpenFileCount,
-		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { config.reportFailure(classifyError(err)) },
-			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				config.reportFailure(fmt.Errorf("%w: %s", errCorrupt, info.Path))
-			},
+	options := pebbleguard.NewOptions(config.fileSystem, config.logger, config.reportFailure)
+	options.ReadOnly, options.CacheSize, options.MaxOpenFiles = isReadOnly, blockCacheBytes, maxOpenFileCount
+	options.MemTableSize, options.MemTableStopWritesThreshold = memTableBytes, 4
+	options.EventListener = &pebble.EventListener{
+		BackgroundError: func(err error) { config.reportFailure(classifyError(err)) },
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			config.reportFailure(fmt.Errorf("%w: %s", errCorrupt, info.Path))
 		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	options.L0CompactionThreshold, options.L0StopWritesThreshold = compactionThreshold, 3*compactionThreshold
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionBalanced })
 	engine, err := pebble.Open(path, options)
 	if err != nil {

@@ -8,11 +8,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/veltra-depots/ampgrant/internal/common/pebbleguard"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
@@ -48,7 +47,7 @@ func createGroupDirectory(dataDirectory, groupID string) error {
 	if err := os.MkdirAll(buildGroupPath(dataDirectory, groupID), 0o700); err != nil {
 		return err
 	}
-	return errors.Join(syncDirectory(vfs.Default, filepath.Join(dataDirectory, rootName)), syncDirectory(vfs.Default, dataDirectory))
+	return errors.Join(pebbleguard.SyncDirectory(vfs.Default, filepath.Join(dataDirectory, rootName)), pebbleguard.SyncDirectory(vfs.Default, dataDirectory))
 }
 
 // buildDatabasePath pads entryCount, so that names sort by it.
@@ -88,21 +87,11 @@ func openCurrentDatabase(config engineConfig, groupPath string) (*database, erro
 	return openDatabase(config, currentPath, false)
 }
 
-// classifyOpenError takes every error for corruption except the operating system's, since a
-// member must not discard its data over a wrong permission or a full disk.
 func classifyOpenError(err error) error {
-	if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError && !errors.Is(err, fs.ErrNotExist) && !pebble.IsCorruptionError(err) {
+	if !pebbleguard.IsCorruption(err) {
 		return err
 	}
 	return fmt.Errorf("%w: %w", errCorrupt, err)
-}
-
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 // quarantineGroup moves a group's directory aside, in place of any earlier such one.
@@ -156,5 +145,5 @@ func installDatabase(config engineConfig, groupPath string, position *wire.Recor
 	if err := config.fileSystem.Rename(filepath.Join(groupPath, stagingName), path); err != nil {
 		return "", err
 	}
-	return path, syncDirectory(config.fileSystem, groupPath)
+	return path, pebbleguard.SyncDirectory(config.fileSystem, groupPath)
 }

@@ -74,7 +74,8 @@ func (g *group) run(onOpen func()) {
 		g.fail(err)
 		return
 	}
-	engine := engineConfig{fileSystem: g.config.FileSystem, logger: g.logger, reportFailure: g.fail, stopped: g.ctx.Done()}
+	fileSystem := throttledFileSystem{g.config.FileSystem, g.config.Node.Batching}
+	engine := engineConfig{fileSystem: fileSystem, logger: g.logger, reportFailure: g.fail, stopped: g.ctx.Done()}
 	if g.machine, err = openMachine(engine, groupPath, g.id, g.deliverResults); err != nil {
 		g.fail(err)
 		return

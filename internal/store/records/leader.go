@@ -2,6 +2,7 @@ package records
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -80,13 +81,24 @@ func (t *leaderTerm) submitCommands(stream clientStream, commands []*wire.Record
 	t.group.machine.mutex.Unlock()
 	data, err := entry.MarshalVT()
 	if err == nil {
-		err = t.group.replica.Propose(t.number, data, replica.Routine)
+		err = t.group.replica.Propose(t.number, data, getUrgency(commands))
 	}
 	if err != nil {
 		return nil, status.Errorf(codes.Unavailable, "propose: %v", err)
 	}
 	t.entryCount, t.waiters[entry.Number] = entry.Number, results
 	return results, nil
+}
+
+// maxBackgroundCommandCount is half of a client's largest batch of reports. With more, the client may have a backlog.
+const maxBackgroundCommandCount = 64
+
+// getUrgency lets the owners' reports, which are most entries, share few fsyncs.
+func getUrgency(commands []*wire.RecordCommand) replica.Urgency {
+	if len(commands) > maxBackgroundCommandCount || slices.ContainsFunc(commands, func(command *wire.RecordCommand) bool { return !command.IsOwnerReport() }) {
+		return replica.Routine
+	}
+	return replica.Background
 }
 
 func (t *leaderTerm) deliverResults(entryNumber uint64, results []*wire.RecordResult) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/veltra-depots/ampgrant/internal/common/pebbleguard"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/outbox"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
@@ -88,7 +89,7 @@ func Import(clusterID string, members []Member, export io.Reader, entries iter.S
 		if err == nil {
 			err = replica.Bootstrap(groupPath, member.Name, groupID, addresses, func(output io.Writer) error { return writeSnapshot(output, position) })
 		}
-		if err := cmp.Or(err, syncDirectory(vfs.Default, member.DataDirectory)); err != nil {
+		if err := cmp.Or(err, pebbleguard.SyncDirectory(vfs.Default, member.DataDirectory)); err != nil {
 			return nil, fmt.Errorf("create the record store in %s: %w", groupPath, err)
 		}
 	}
@@ -135,7 +136,7 @@ func copyDatabaseFiles(sourcePath, targetPath string) error {
 			err = vfs.Copy(vfs.Default, filepath.Join(sourcePath, name), filepath.Join(targetPath, name))
 		}
 	}
-	return cmp.Or(err, syncDirectory(vfs.Default, targetPath))
+	return cmp.Or(err, pebbleguard.SyncDirectory(vfs.Default, targetPath))
 }
 
 // ErrNoRecords reports a data directory without a usable replica of a record group.

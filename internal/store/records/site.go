@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
@@ -20,8 +19,6 @@ import (
 // This file confines a site node to the records of its depot (D12).
 
 const (
-	// maxSiteClockLead bounds the dates of a site's reports, by which the records of all depots expire.
-	maxSiteClockLead = time.Hour
 	// A site may add siteBytesPerSecond, after a burst for the backlog of an outage.
 	siteBytesPerSecond = 128 << 10
 	siteBurstBytes     = 4 * maxRequestBytes
@@ -87,8 +84,8 @@ func checkSiteReport(control Control, depotID string, report interface {
 		return fmt.Errorf("depot_id %.128q differs from the depot %q in the certificate", report.GetDepotId(), depotID)
 	case report.GetEpoch() > revision:
 		return fmt.Errorf("%w: epoch %d exceeds the revision %d", errSiteAhead, report.GetEpoch(), revision)
-	case latestMicros > unixMicros+maxSiteClockLead.Microseconds():
-		return fmt.Errorf("%w: unix_micros %d is over %v after the store's clock", errSiteAhead, latestMicros, maxSiteClockLead)
+	case latestMicros > unixMicros+wire.MaxSiteClockLead.Microseconds():
+		return fmt.Errorf("%w: unix_micros %d is over %v after the store's clock", errSiteAhead, latestMicros, wire.MaxSiteClockLead)
 	}
 	return nil
 }

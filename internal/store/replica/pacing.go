@@ -19,14 +19,18 @@ const (
 )
 
 // Urgency selects how long a proposal may wait for others to share its group commit.
-type Urgency bool
+type Urgency uint8
 
 const (
 	// Routine proposals wait for minBatchInterval, or for batching.Commit while the CPU is scarce.
-	Routine Urgency = false
+	Routine Urgency = iota
 	// Urgent proposals wait only while the CPU is scarce, and then half as long.
-	Urgent Urgency = true
+	Urgent
+	// Background proposals wait for backgroundInterval, since nobody waits for them.
+	Background
 )
+
+const backgroundInterval = 40 * time.Millisecond
 
 // pacer has the times of the leader's group commits. It needs the replica's mutex.
 type pacer struct {
@@ -54,8 +58,11 @@ func (p *pacer) recordApply(start, end time.Time) {
 // getDueTime returns a time in the past if the leader has been idle.
 func (p *pacer) getDueTime(urgency Urgency) time.Time {
 	class, minInterval := batching.Commit, minBatchInterval
-	if urgency == Urgent {
+	switch urgency {
+	case Urgent:
 		class, minInterval = batching.Routine, 0
+	case Background:
+		minInterval = backgroundInterval
 	}
 	if minInterval = max(minInterval, time.Duration(p.applyScarcity*float64(class))); p.policy.GetInterval(class) < minInterval {
 		return p.releasedAt.Add(minInterval)

@@ -21,6 +21,8 @@ func TestCommitIntervalFollowsScarcityAndUrgency(t *testing.T) {
 	assert.Equal(t, time.Duration(0), getInterval(0, Urgent))
 	assert.Equal(t, time.Duration(batching.Commit), getInterval(1, Routine))
 	assert.Equal(t, time.Duration(batching.Routine), getInterval(1, Urgent))
+	assert.Equal(t, backgroundInterval, getInterval(0, Background))
+	assert.Equal(t, backgroundInterval, getInterval(1, Background))
 }
 
 func TestCommitIntervalFollowsTheStateMachinesUtilization(t *testing.T) {
@@ -42,7 +44,7 @@ func TestHeldProposalsCommitWithoutALaterOne(t *testing.T) {
 	c.write(1)
 	leader, _ := c.waitForLeader()
 	expected := leader.machine.getValues()
-	for index, urgency := range []Urgency{Routine, Routine, Urgent, Routine} {
+	for index, urgency := range []Urgency{Routine, Background, Routine, Urgent, Routine, Background} {
 		expected = append(expected, fmt.Sprint("held-", index))
 		assert.NoError(t, leader.replica.Propose(leader.replica.GetStatus().Term, []byte(expected[len(expected)-1]), urgency))
 	}

@@ -164,7 +164,7 @@ func (p *peerLink) run() {
 			p.replica.config.Node.Logger.Warn("cannot send to a peer", "peer", p.name, "address", p.address, "error", err)
 		}
 		p.replica.update(func() { p.replica.core.ReportUnreachable(p.name) })
-		for dropped := p.takeEnvelope(); dropped != nil; dropped = p.takeEnvelope() {
+		for dropped := p.takeEnvelope(new([]byte)); dropped != nil; dropped = p.takeEnvelope(new([]byte)) {
 			p.replica.metrics.droppedMessages.Add(float64(len(dropped.Messages)))
 		}
 		_ = wait.Sleep(p.lifetime, p.replica.coreConfig.HeartbeatInterval)
@@ -179,21 +179,25 @@ func (p *peerLink) streamMessages() error {
 	if err != nil {
 		return err
 	}
-	p.sender.Store(stream.NewSender(messages, p.takeEnvelope))
+	var buffer []byte // A sender has encoded an envelope when it takes the next.
+	p.sender.Store(stream.NewSender(messages, func() *replicapb.Envelope { return p.takeEnvelope(&buffer) }))
 	defer p.sender.Store(nil)
 	p.flush()
 	return cmp.Or(messages.RecvMsg(&replicapb.Receipt{}), io.EOF)
 }
 
-// takeEnvelope returns nil if the queue is empty.
-func (p *peerLink) takeEnvelope() (envelope *replicapb.Envelope) {
-	for sizeBytes := 0; sizeBytes < maxEnvelopeBytes; {
+// takeEnvelope returns nil if the queue is empty. It replaces the content of buffer by the envelope's messages.
+func (p *peerLink) takeEnvelope(buffer *[]byte) (envelope *replicapb.Envelope) {
+	if *buffer = (*buffer)[:0]; cap(*buffer) > maxEnvelopeBytes {
+		*buffer = nil
+	}
+	for len(*buffer) < maxEnvelopeBytes {
 		select {
 		case message := <-p.queue:
 			if envelope == nil {
 				envelope = p.replica.newEnvelope()
 			}
-			sizeBytes += addMessage(envelope, message)
+			*buffer = addMessage(envelope, message, *buffer)
 		default:
 			return envelope
 		}
@@ -201,17 +205,17 @@ func (p *peerLink) takeEnvelope() (envelope *replicapb.Envelope) {
 	return envelope
 }
 
-// addMessage returns the bytes that it added to envelope.
-func addMessage(envelope *replicapb.Envelope, message outgoingMessage) int {
+// addMessage returns buffer with the encoding of message appended, to which envelope then refers.
+func addMessage(envelope *replicapb.Envelope, message outgoingMessage, buffer []byte) []byte {
 	envelope.ClusterId = message.clusterID
 	if message.PeerStatus != nil {
 		envelope.PeerStatus = message.PeerStatus
-		return 0
+		return buffer
 	}
 	// Marshal fails only on required fields and strings, and raftpb has neither.
-	data, _ := proto.Marshal(message.Raft)
-	envelope.Messages = append(envelope.Messages, data)
-	return len(data)
+	extended, _ := proto.MarshalOptions{}.MarshalAppend(buffer, message.Raft)
+	envelope.Messages = append(envelope.Messages, extended[len(buffer):])
+	return extended
 }
 
 func (p *peer) deliverSnapshot(message outgoingMessage) bool {
@@ -245,7 +249,7 @@ func (p *peer) streamSnapshot(index uint64, message outgoingMessage) error {
 		return err
 	}
 	chunk := &replicapb.SnapshotChunk{Envelope: p.replica.newEnvelope()}
-	addMessage(chunk.Envelope, message)
+	addMessage(chunk.Envelope, message, nil)
 	for {
 		if err := chunks.Send(chunk); err != nil {
 			return getStreamError(chunks, err)

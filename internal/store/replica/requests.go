@@ -63,6 +63,13 @@ func (r *Replica) GetStatus() Status {
 	return r.core.GetStatus()
 }
 
+// GetClusterID is much cheaper than GetStatus.
+func (r *Replica) GetClusterID() string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.core.GetClusterID()
+}
+
 // SetClientCounts takes ownership of counts. A leader hands over to a member that reaches
 // more than twice as many clients of some role.
 func (r *Replica) SetClientCounts(counts ClientCounts) {

@@ -14,6 +14,9 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
 )
 
+// snapshotStepBytes take about a millisecond to encode and write.
+const snapshotStepBytes = 256 << 10
+
 type snapshotJob struct {
 	header    *replicapb.SnapshotHeader
 	serialize func(io.Writer) error
@@ -138,7 +141,9 @@ func (r *Replica) runSnapshots() error {
 
 func (r *Replica) saveSnapshot(job snapshotJob) error {
 	start := time.Now()
-	sizeBytes, err := r.directory.SaveSnapshot(job.header, job.serialize)
+	sizeBytes, err := r.directory.SaveSnapshot(job.header, func(output io.Writer) error {
+		return job.serialize(r.config.Node.Batching.ThrottleWriter(output, snapshotStepBytes))
+	})
 	if disk.IsOutOfSpace(err) {
 		r.abandonSnapshot(err)
 		return nil

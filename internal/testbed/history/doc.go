@@ -12,8 +12,8 @@
 // An event file is a 128-byte header and then records. Integers are little-endian.
 //
 //   - Offset 0, 8 bytes: AMPGHIST
-//   - Offset 8, 4 bytes: The format version, 2. Version 1, which lacks status_received and
-//     previous_status_clock, is read too.
+//   - Offset 8, 4 bytes: The format version, 3. Versions 1 and 2 are read too. Both lack order_changed,
+//     and version 1 also status_received and previous_status_clock.
 //   - Offset 16, 8 bytes: The size of the header and all complete records. Bytes beyond it are ignored.
 //   - Offset 24, 104 bytes: The host name, padded with zero bytes.
 //   - Each record: The length n, the CRC-32C, and an Event of history.proto. The first two have 4 bytes

@@ -6,10 +6,13 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 // terminateTimeout is how long a node may take to drain after SIGTERM.
@@ -210,7 +213,7 @@ func (n *Node) Restart() error {
 	return n.Start()
 }
 
-// Pause sends SIGSTOP.
+// Pause sends SIGSTOP and waits until it has taken effect.
 func (n *Node) Pause() error {
 	return n.setPaused(true, syscall.SIGSTOP)
 }
@@ -226,7 +229,23 @@ func (n *Node) setPaused(isPaused bool, signal syscall.Signal) error {
 		return fmt.Errorf("%s is not running", n.Name)
 	}
 	p.isPaused.Store(isPaused)
-	return p.sendSignal(signal)
+	if err := p.sendSignal(signal); err != nil {
+		return err
+	}
+	// The other threads run on until the one that receives SIGSTOP is scheduled.
+	for p.isPaused.Load() && !p.hasExited() && p.hasUnstoppedThread() {
+		time.Sleep(time.Millisecond)
+	}
+	return nil
+}
+
+// hasUnstoppedThread ignores threads in uninterruptible sleep, which stop before they return to user mode.
+func (p *process) hasUnstoppedThread() bool {
+	threads, _ := procfs.AllThreads(p.command.Process.Pid) // An exited process has none.
+	return slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+		stat, err := thread.Stat()
+		return err == nil && (stat.State == "R" || stat.State == "S")
+	})
 }
 
 // sendSignal succeeds if the process has just exited.

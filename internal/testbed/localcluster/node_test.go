@@ -61,6 +61,20 @@ func TestNodeLifecycle(t *testing.T) {
 	assert.Empty(t, exits)
 }
 
+func TestNodeIsStoppedWhenPauseReturns(t *testing.T) {
+	node, _ := startShellNode(t, "echo started; while :; do :; done")
+	require.Eventually(t, func() bool { return node.ReadLogTail(1) == "started" }, waitTimeout, time.Millisecond)
+	process, err := procfs.NewProc(node.GetPID())
+	require.NoError(t, err)
+	for range 100 {
+		require.NoError(t, node.Pause())
+		stat, err := process.Stat()
+		require.NoError(t, err)
+		require.Equal(t, "T", stat.State)
+		require.NoError(t, node.Resume())
+	}
+}
+
 func TestTerminateReachesAPausedNodeAndReportsItsFailure(t *testing.T) {
 	node, _ := startShellNode(t, "trap 'exit 3' TERM; echo started; while :; do sleep 0.01; done")
 	require.Eventually(t, func() bool { return node.ReadLogTail(1) == "started" }, waitTimeout, time.Millisecond)

@@ -57,3 +57,16 @@ func (c *Cluster) formatSites() string {
 	}
 	return strings.Join(entries, ",")
 }
+
+// NewSpareSite returns a node with the credentials of site and another lock, which no charger knows. The caller starts and ends it.
+func NewSpareSite(site *Node) *Node {
+	spare := &Node{
+		Name: site.Name, Role: RoleSite, DepotID: site.DepotID, DataDirectory: site.DataDirectory + "-spare", LogFile: site.LogFile + ".spare",
+		Command: slices.Clone(site.Command), environment: site.environment, onUnexpectedExit: site.onUnexpectedExit, cpus: site.cpus,
+	}
+	const anyPort = "127.0.0.1:0"
+	for flag, value := range map[string]string{"--listen": anyPort, "--metrics-listen": anyPort, "--ocpp-listen": anyPort, "--lock-dir": spare.DataDirectory} {
+		spare.Command[slices.Index(spare.Command, flag)+1] = value
+	}
+	return spare
+}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -74,6 +75,11 @@ func (c *Charger) GetConnectionID() uint64 {
 // HasQueuedCall reports whether any call of the charger is unsent or unanswered.
 func (c *Charger) HasQueuedCall() bool {
 	return len(c.link.queue) > 0
+}
+
+// IsBlockedByStop reports whether the charger's first unanswered call ends a transaction.
+func (c *Charger) IsBlockedByStop() bool {
+	return c.HasQueuedCall() && (c.link.queue[0].action == "StopTransaction" || strings.Contains(c.link.queue[0].payload, `"eventType":"Ended"`))
 }
 
 func (c *Charger) queueCall(action string, isBilling bool, template string, arguments ...any) {

@@ -18,6 +18,9 @@ type settingRequest struct {
 type variableRequest struct {
 	Component, Variable struct {
 		Name string `json:"name"`
+		EVSE struct {
+			ID int `json:"id"`
+		} `json:"evse"`
 	} `json:",case:ignore"`
 	Value string `json:"attributeValue"`
 }
@@ -52,6 +55,20 @@ func (c *Charger) readSetting(name string) string {
 	return ""
 }
 
+// readAvailability returns an empty value unless variable is the AvailabilityState of an EVSE.
+func (c *Charger) readAvailability(variable variableRequest) string {
+	index := variable.Component.EVSE.ID - 1
+	switch {
+	case variable.Variable.Name != "AvailabilityState" || index < 0 || index >= len(c.connectors):
+		return ""
+	case c.connectors[index].errorCode != "":
+		return "Faulted"
+	case c.connectors[index].vehicle.isPlugged():
+		return "Occupied"
+	}
+	return "Available"
+}
+
 func (c *Charger) writeSetting(name, value string) (status string) {
 	number, err := strconv.Atoi(value)
 	target := c.findSetting(name)
@@ -71,7 +88,7 @@ func (c *Charger) executeSettingCall(action string, fields *settingRequest) (pay
 	case "SetVariables":
 		return fmt.Appendf(nil, `{"setVariableResult":[{"attributeStatus":%q,%s}]}`, c.writeSetting(variable.Variable.Name, variable.Value), names), nil
 	case "GetVariables":
-		if value := c.readSetting(variable.Variable.Name); value != "" {
+		if value := cmp.Or(c.readSetting(variable.Variable.Name), c.readAvailability(variable)); value != "" {
 			return fmt.Appendf(nil, `{"getVariableResult":[{"attributeStatus":"Accepted","attributeValue":%q,%s}]}`, value, names), nil
 		}
 		return fmt.Appendf(nil, `{"getVariableResult":[{"attributeStatus":"UnknownVariable",%s}]}`, names), nil

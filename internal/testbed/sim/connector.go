@@ -157,7 +157,7 @@ func (c *connector) shuffleGateways(last *gateway) {
 // useGateway connects to target, and from there to home. It returns the last gateway,
 // how long the device was connected and why that ended.
 func (c *connector) useGateway(target *gateway, record stateRecord) (*gateway, time.Duration, error) {
-	current, err := c.openConnection(target, record)
+	current, err := c.replaceConnection(target, record)
 	if err != nil {
 		return target, 0, err
 	}
@@ -173,18 +173,18 @@ func (c *connector) useGateway(target *gateway, record stateRecord) (*gateway, t
 		}
 		// The session covers the move, also if home accepts chargers and cannot serve them.
 		if c.getStandbyGateway() != nil {
-			if replacement, err := c.openConnection(c.home, record); err == nil {
+			if replacement, err := c.openConnection(c.device.ctx, c.home, record); err == nil {
 				current = replacement
 			}
 		}
 	}
 }
 
-func (c *connector) openConnection(target *gateway, record stateRecord) (*connection, error) {
+func (c *connector) openConnection(ctx context.Context, target *gateway, record stateRecord) (*connection, error) {
 	if err := c.retryTimes.checkGateway(target.address); err != nil {
 		return nil, err
 	}
-	opened, err := c.connect(target, record.generation)
+	opened, err := c.connect(ctx, target, record.generation)
 	if err != nil {
 		c.fleet.metrics.handshakes.WithLabelValues("failed").Inc()
 		return nil, err
@@ -197,8 +197,8 @@ func (c *connector) openConnection(target *gateway, record stateRecord) (*connec
 }
 
 // connect returns a connection on which Hello has been sent.
-func (c *connector) connect(gateway *gateway, generation uint32) (*connection, error) {
-	if err := gateway.acquireHandshakeSlot(c.device.ctx); err != nil {
+func (c *connector) connect(ctx context.Context, gateway *gateway, generation uint32) (*connection, error) {
+	if err := gateway.acquireHandshakeSlot(ctx); err != nil {
 		return nil, err
 	}
 	defer func() { <-gateway.handshakeSlots }()
@@ -206,7 +206,7 @@ func (c *connector) connect(gateway *gateway, generation uint32) (*connection, e
 		c.fleet.reportFailure(err)
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(c.device.ctx, handshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	plain, err := c.fleet.config.Node.DialTCP(ctx, gateway.address)
 	if err != nil {

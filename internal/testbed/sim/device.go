@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/prefetch"
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/deadlines"
 	"github.com/veltra-depots/ampgrant/internal/testbed/history/historypb"
@@ -56,6 +57,7 @@ type device struct {
 
 	// connection is nil while the charger is disconnected.
 	connection *connection
+	silent     silentConnection
 	paths      *charger.Paths
 	// pathsDeadline is the reading at which paths is to be advanced.
 	pathsDeadline int64
@@ -113,6 +115,29 @@ func newRandom(seed uint64, streamName string) *rand.Rand {
 	hash := fnv.New64a()
 	hash.Write([]byte(streamName))
 	return rand.New(rand.NewPCG(seed, hash.Sum64()))
+}
+
+// Prefetch implements prefetch.Node.
+func (d *device) Prefetch(depth int) {
+	if depth == 0 {
+		prefetch.Object(d)
+	} else if depth <= 2 && d.mutex.TryLock() {
+		defer d.mutex.Unlock()
+		d.prefetchPartsLocked(depth)
+	}
+}
+
+func (d *device) prefetchPartsLocked(depth int) {
+	if depth == 1 {
+		prefetch.Object(d.logic)
+		prefetch.Object(d.paths)
+		prefetch.Object(d.record)
+		prefetch.Object(d.event.ChargerState)
+		prefetch.Object(d.connection)
+		prefetch.Slice(d.frameBuffer)
+	} else if d.connection != nil {
+		prefetch.Object(d.connection.tls)
+	}
 }
 
 // update runs change under the mutex, unless the device is stopped, and then

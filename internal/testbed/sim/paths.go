@@ -129,7 +129,7 @@ func (d *device) advancePathsLocked(now time.Time) {
 	hadConnection := d.connection != nil
 	switch {
 	case actions.ClosesConnection:
-		d.disconnectLocked(now, errSilence)
+		d.suspendConnectionLocked(now)
 	case actions.RepeatsHello:
 		d.writeUplinkLocked(now, charger.PathConnection, d.newHello())
 	case actions.SendsProbe[charger.PathConnection]:
@@ -185,6 +185,10 @@ func (d *device) attach(c *connection, bootID uint64) (isAttached bool) {
 // downlink have left the gateway, and still arrive.
 func (d *device) disconnectLocked(now time.Time, cause error) {
 	d.closeConnectionLocked(cause)
+	d.handleDisconnectLocked(now)
+}
+
+func (d *device) handleDisconnectLocked(now time.Time) {
 	d.paths.HandleDisconnect()
 	d.standby.hasAnswered = false
 	if d.standby.keys != nil {
@@ -196,12 +200,20 @@ func (d *device) disconnectLocked(now time.Time, cause error) {
 }
 
 func (d *device) closeConnectionLocked(cause error) {
-	if c := d.connection; c != nil {
-		d.reader.forgetSocket(c.socket.GetDescriptor())
-		c.socket.Close()
-		c.closeCause <- cause
-		d.connection = nil
-		d.uplink.discard(contentConnection)
-		d.fleet.metrics.connectedChargers.Dec()
+	if d.closeSuspendedConnectionLocked(); d.connection != nil {
+		d.closeSocketLocked(d.connection)
+		d.detachConnectionLocked(cause)
 	}
+}
+
+func (d *device) closeSocketLocked(c *connection) {
+	d.reader.forgetSocket(c.socket.GetDescriptor())
+	c.socket.Close()
+}
+
+func (d *device) detachConnectionLocked(cause error) {
+	d.connection.closeCause <- cause
+	d.connection = nil
+	d.uplink.discard(contentConnection)
+	d.fleet.metrics.connectedChargers.Dec()
 }

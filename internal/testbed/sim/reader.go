@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/veltra-depots/ampgrant/internal/common/batching"
+	"github.com/veltra-depots/ampgrant/internal/common/core/prefetch"
 	"github.com/veltra-depots/ampgrant/internal/common/socket"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
 	"github.com/veltra-depots/ampgrant/pkg/frame"
@@ -42,7 +44,7 @@ type reader struct {
 
 	// mutex is taken after a device's.
 	mutex               sync.Mutex
-	devicesByDescriptor map[int]*device
+	devicesByDescriptor []*device
 }
 
 // readBuffers is the memory that one goroutine reuses for all its reads.
@@ -56,7 +58,7 @@ func newReader(f *fleet) (*reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &reader{batching: f.config.Node.Batching, datagrams: datagrams, devicesByDescriptor: map[int]*device{}}
+	r := &reader{batching: f.config.Node.Batching, datagrams: datagrams}
 	if r.timers, err = newTimers(); err != nil {
 		return nil, err
 	}
@@ -76,6 +78,9 @@ func (r *reader) close() {
 func (r *reader) watchSocket(descriptor int, d *device) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if missingCount := descriptor + 1 - len(r.devicesByDescriptor); missingCount > 0 {
+		r.devicesByDescriptor = append(r.devicesByDescriptor, make([]*device, missingCount)...)
+	}
 	r.devicesByDescriptor[descriptor] = d
 	return r.poller.Add(descriptor)
 }
@@ -84,7 +89,9 @@ func (r *reader) watchSocket(descriptor int, d *device) error {
 func (r *reader) forgetSocket(descriptor int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	delete(r.devicesByDescriptor, descriptor)
+	if descriptor < len(r.devicesByDescriptor) {
+		r.devicesByDescriptor[descriptor] = nil
+	}
 }
 
 // run returns nil when ctx ends. Input precedes timers: a real charger has its own processor, and does not
@@ -98,8 +105,8 @@ func (r *reader) run(ctx context.Context) error {
 		r.mutex.Lock()
 		for _, descriptor := range descriptors {
 			// If the descriptor was closed and reused, the read finds nothing.
-			if d := r.devicesByDescriptor[descriptor]; d != nil {
-				batch = append(batch, d)
+			if descriptor < len(r.devicesByDescriptor) && r.devicesByDescriptor[descriptor] != nil {
+				batch = append(batch, r.devicesByDescriptor[descriptor])
 			}
 		}
 		r.mutex.Unlock()
@@ -108,13 +115,16 @@ func (r *reader) run(ctx context.Context) error {
 		if isFull || slices.Contains(descriptors, r.datagrams.udp.GetDescriptor()) {
 			isFull = r.datagrams.readDatagrams(socket.PollBatchSize) || isFull
 		}
-		for _, d := range batch {
-			d.readFrames(&buffers)
+		for group := range slices.Chunk(batch, prefetch.MaxGroupSize) {
+			prefetch.Nodes(group)
+			for _, d := range group {
+				d.readFrames(&buffers)
+			}
 		}
 		if isFull {
-			r.timers.fireTimers(socket.PollBatchSize, maxTimerLateness)
+			r.timers.fireTimers(socket.PollBatchSize, maxTimerLateness, &buffers)
 		} else if slices.Contains(descriptors, r.timers.descriptor) {
-			isFull = r.timers.fireTimers(socket.PollBatchSize, 0)
+			isFull = r.timers.fireTimers(socket.PollBatchSize, 0, &buffers)
 		}
 		if isFull {
 			runtime.Gosched() // Handshakes would otherwise wait for a preemption, up to 10 ms.
@@ -130,13 +140,22 @@ func (r *reader) run(ctx context.Context) error {
 func (d *device) readFrames(buffers *readBuffers) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	c := d.connection
+	c := cmp.Or(d.connection, d.silent.suspended)
 	if c == nil {
 		return
 	}
 	var readErr error
 	buffers.data, readErr = c.socket.AppendAvailable(append(buffers.data[:0], c.partialFrame...), c.tls)
 	d.updateLocked(func(now time.Time) {
+		if c == d.silent.suspended {
+			if readErr != nil {
+				d.closeSuspendedConnectionLocked()
+			}
+			if readErr != nil || len(buffers.data) == len(c.partialFrame) {
+				return
+			}
+			d.resumeConnectionLocked(now)
+		}
 		rest, err := d.receiveFramesLocked(now, buffers.data, &buffers.decoder)
 		c.partialFrame = append(c.partialFrame[:0], rest...)
 		if err := errors.Join(err, readErr); err != nil && d.connection != nil {

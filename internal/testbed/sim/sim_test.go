@@ -227,6 +227,28 @@ func TestChargerLeavesSilentGateway(t *testing.T) {
 	require.GreaterOrEqual(t, time.Since(start), charger.SilenceTimeout)
 }
 
+func TestChargerNeedsNoHandshakeAfterAStallOfAllGateways(t *testing.T) {
+	bed := startTestBed(t)
+	stalled, anchor := bed.acceptCharger("c1")
+	var attempt *chargerConnection
+	select {
+	case attempt = <-bed.connections: // Its handshake gets no answer.
+	case <-time.After(testTimeout):
+		require.FailNow(t, "the charger has not given up the silent connection")
+	}
+	defer attempt.Close()
+
+	require.EqualValues(t, 32, stalled.grantAndWait(anchor, time.Minute).LimitAmps)
+	require.Equal(t, stalled.LocalAddr().String(), bed.listChargers()[0].Gateway)
+	require.NoError(t, attempt.SetDeadline(time.Now().Add(testTimeout)))
+	_, err := io.Copy(io.Discard, attempt.NetConn())
+	require.NoError(t, err, "the charger must close its attempt")
+
+	stalled.Close()
+	_, status := bed.acceptCharger("c1")
+	require.EqualValues(t, 32, status.LimitAmps)
+}
+
 func TestKeyAndFallbackSurviveRebootAndRestartButNotReplacement(t *testing.T) {
 	bed := startTestBed(t)
 	original, anchor := bed.acceptCharger("c1")

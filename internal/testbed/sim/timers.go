@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/prefetch"
 	"github.com/veltra-depots/ampgrant/internal/common/deadlines"
 )
 
@@ -23,6 +24,8 @@ type timers struct {
 	epoch      time.Time
 	descriptor int
 	queue      deadlines.Queue[*device]
+	// group belongs to fireTimers.
+	group [prefetch.MaxGroupSize]*device
 	// armMutex orders the settings of the timerfd.
 	armMutex sync.Mutex
 }
@@ -54,15 +57,22 @@ func (t *timers) armDescriptor() {
 }
 
 // fireTimers updates up to maxCount devices whose deadlines are at least minLateness ago, and reports whether it has reached that count.
-func (t *timers) fireTimers(maxCount int, minLateness time.Duration) (isFull bool) {
+// With a minLateness, input may be waiting, so each device first reads its connection.
+func (t *timers) fireTimers(maxCount int, minLateness time.Duration, buffers *readBuffers) (isFull bool) {
 	defer t.armDescriptor()
-	for range maxCount {
-		d, isDue := t.queue.PopDue(time.Since(t.epoch) - minLateness)
-		if !isDue {
+	for range maxCount / len(t.group) {
+		due := t.queue.AppendDue(t.group[:0], time.Since(t.epoch)-minLateness)
+		prefetch.Nodes(due)
+		for _, d := range due {
+			if minLateness > 0 {
+				d.readFrames(buffers)
+			}
+			// The device has left the queue, so its next deadline must be scheduled whatever it is.
+			d.update(func(time.Time) { d.timerDeadline = time.Time{} })
+		}
+		if len(due) < len(t.group) {
 			return false
 		}
-		// The device has left the queue, so its next deadline must be scheduled whatever it is.
-		d.update(func(time.Time) { d.timerDeadline = time.Time{} })
 	}
 	return true
 }

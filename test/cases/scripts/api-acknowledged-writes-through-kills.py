@@ -16,7 +16,7 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from harness import build_binary, make_two_van_depot, run_dev, wait_until
+from harness import build_binary, make_two_van_depot, run_dev, run_threads, wait_until
 
 PHASE_SECONDS, RULES_PER_WRITER = 40, 20
 STYLES = ("single", "single", "split", "pipelined", "chunked", "bulk")
@@ -93,8 +93,7 @@ class Writer:
                 self.connection = None
             counts["retries"] += 1
             time.sleep(0.1)
-        failures.append(f"no outcome of {writes}")
-        sys.exit()
+        raise TimeoutError(f"no outcome of {writes}")
 
     def write_rules(self, deadline):
         while time.monotonic() < deadline:
@@ -139,22 +138,19 @@ def run_phase(binary, directory, phase):
         failures.extend(check_stored_state(cluster, rules, versions))
         deadline, styles = time.monotonic() + PHASE_SECONDS, [style for style in STYLES if style != "bulk" or binary == build_binary()]
         threads = [threading.Thread(target=Writer(cluster, index, styles[index % len(styles)], phase).write_rules, args=(deadline,)) for index in range(18)]
-        for thread in threads:
-            thread.start()
-        nodes = cluster.get_nodes("store") + cluster.get_nodes("api")
-        while time.monotonic() < deadline:
-            time.sleep(2)
-            nodes.append(node := nodes.pop(0))
-            counts["faults"] += 1
-            if counts["faults"] % 3 == 0:
-                os.kill(node["pid"], signal.SIGSTOP)
+        with run_threads(threads):
+            nodes = cluster.get_nodes("store") + cluster.get_nodes("api")
+            while time.monotonic() < deadline:
                 time.sleep(2)
-                os.kill(node["pid"], signal.SIGCONT)
-            else:
-                cluster.kill_node(node)
-                cluster.restart_node(node)
-        for thread in threads:
-            thread.join()
+                nodes.append(node := nodes.pop(0))
+                counts["faults"] += 1
+                if counts["faults"] % 3 == 0:
+                    os.kill(node["pid"], signal.SIGSTOP)
+                    time.sleep(2)
+                    os.kill(node["pid"], signal.SIGCONT)
+                else:
+                    cluster.kill_node(node)
+                    cluster.restart_node(node)
         time.sleep(3)
         failures.extend(check_stored_state(cluster, rules, versions))
         if len(check_stored_state(cluster, {**rules, "planted": (1, 6)}, versions + Counter([max(versions)]))) != 2:

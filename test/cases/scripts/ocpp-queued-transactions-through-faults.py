@@ -1,7 +1,7 @@
 """OCPP chargers of both versions queue their transactions and repeat each message until it is answered, while sites and central nodes fail.
 
 Every session must then be listed once, with its exact energy. It needs a private network namespace and nftables.
-With --shared-tag, only the statuses show that the vehicle has changed.
+At the last chargers of each depot, only the statuses show that the vehicle has changed.
 """
 
 import itertools
@@ -16,12 +16,11 @@ from collections import deque
 from datetime import datetime, timezone
 from pathlib import Path
 
-from harness import build_binary, start_cluster
+from harness import build_binary, run_threads, start_cluster
 from ocpp_harness import WebSocket, make_charger, start_thread
 
-CHARGERS_PER_DEPOT, CHARGING_SECONDS, DRAIN_TIMEOUT_SECONDS, REPLY_TIMEOUT_SECONDS = 8, 75, 90, 20
-SHARES_TAG = "--shared-tag" in sys.argv
-STOP_REASON = "Local" if SHARES_TAG else "EVDisconnected"
+CHARGERS_PER_DEPOT, CHARGING_SECONDS, DRAIN_TIMEOUT_SECONDS, REPLY_TIMEOUT_SECONDS = 12, 75, 90, 20
+FIRST_SHARED_TAG_INDEX = 8
 DEPOT_IDS = ("central", "cut", "crash", "crash-cut", "pause", "term")
 
 
@@ -30,8 +29,9 @@ def get_timestamp():
 
 
 class Charger:
-    def __init__(self, charger_id, password, ports, is_version_16):
+    def __init__(self, charger_id, password, ports, is_version_16, shares_tag):
         self.id, self.password, self.ports, self.is_version_16 = charger_id, password, ports, is_version_16
+        self.shares_tag, self.stop_reason = shares_tag, "Local" if shares_tag else "EVDisconnected"
         self.queue, self.sessions_wh, self.random, self.transaction_id, self.is_connected = deque(), [], random.Random(charger_id), 0, False
 
     def queue_event(self, event, register_wh, sequence):
@@ -40,10 +40,10 @@ class Charger:
             context = {"Started": "Transaction.Begin", "Updated": "Sample.Periodic", "Ended": "Transaction.End"}[event]
             self.queue.append(("TransactionEvent", {
                 "eventType": event, "timestamp": timestamp, "triggerReason": "Authorized", "seqNo": sequence, "evse": {"id": 1, "connectorId": 1},
-                "offline": not self.is_connected, "transactionInfo": {"transactionId": f"t{len(self.sessions_wh)}", **({"stoppedReason": STOP_REASON} if event == "Ended" else {})},
+                "offline": not self.is_connected, "transactionInfo": {"transactionId": f"t{len(self.sessions_wh)}", **({"stoppedReason": self.stop_reason} if event == "Ended" else {})},
                 "meterValue": [{"timestamp": timestamp, "sampledValue": [{"value": register_wh, "context": context}]}]}))
         elif event == "Started":
-            id_tag = "tag" if SHARES_TAG else f"tag-{len(self.sessions_wh)}"
+            id_tag = "tag" if self.shares_tag else f"tag-{len(self.sessions_wh)}"
             self.queue.append(("StartTransaction", {"connectorId": 1, "idTag": id_tag, "meterStart": register_wh, "timestamp": timestamp}))
         elif event == "Updated":
             self.queue.append(("MeterValues", {"connectorId": 1, "transactionId": None, "meterValue": [{"timestamp": timestamp, "sampledValue": [{"value": str(register_wh)}]}]}))
@@ -103,7 +103,7 @@ class Charger:
 
 def make_depot(depot_id, ocpp_count):
     chargers = [make_charger(f"{depot_id}-c{index}", {"trust": "uncontrolled"}, fallback_amps=6) for index in range(ocpp_count)]
-    return {"id": depot_id, "offline_percent": 100, "site_node": depot_id != "central", "circuits": [{"id": "main", "rating_amps": 400}],
+    return {"id": depot_id, "offline_percent": 100, "site_node": depot_id != "central", "circuits": [{"id": "main", "rating_amps": 600}],
             "chargers": [{"id": f"{depot_id}-native", "circuit": "main", "max_amps": 32}, *chargers]}
 
 
@@ -144,7 +144,7 @@ with start_cluster([make_depot(depot_id, 0) for depot_id in DEPOT_IDS], "--sites
         rows = subprocess.check_output([build_binary(), "password", "create", "--depot", depot_id], env=environment, text=True).split()[1:]
         ports = {} if depot_id == "central" else {get_port(nodes[f"site-{depot_id}"]): f"site-{depot_id}.site.ampgrant"}
         ports.update({get_port(node): "localhost" for node in cluster.get_nodes("gateway") if depot_id in ("central", "term")})
-        chargers += [Charger(*row.split(","), ports, index % 2 == 0) for index, row in enumerate(sorted(rows))]
+        chargers += [Charger(*row.split(","), ports, index % 2 == 0, index >= FIRST_SHARED_TAG_INDEX) for index, row in enumerate(sorted(rows))]
     time.sleep(2)
     for charger in chargers:
         start_thread(charger.maintain_connection)
@@ -158,10 +158,8 @@ with start_cluster([make_depot(depot_id, 0) for depot_id in DEPOT_IDS], "--sites
               (52, restart_node, "store-1", signal.SIGKILL, 10), (52, restart_node, "store-2", signal.SIGKILL, 10), (57, restart_node, "gateway-1", signal.SIGKILL, 1)]
     threads = [threading.Timer(seconds, function, arguments) for seconds, function, *arguments in faults]
     threads += [threading.Thread(target=charger.charge_vehicles, args=(time.monotonic() + CHARGING_SECONDS,)) for charger in chargers]
-    for thread in threads:
-        thread.start()
-    for thread in threads:
-        thread.join()
+    with run_threads(threads):
+        time.sleep(CHARGING_SECONDS)
     deadline = time.monotonic() + DRAIN_TIMEOUT_SECONDS
     while any(charger.queue for charger in chargers) and time.monotonic() < deadline:
         time.sleep(1)

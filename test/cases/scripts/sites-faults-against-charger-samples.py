@@ -17,7 +17,7 @@ from collections import defaultdict
 from datetime import datetime, timezone
 from pathlib import Path
 
-from harness import start_cluster, wait_until
+from harness import run_threads, start_cluster, wait_until
 
 RATING_AMPS = {"root": 200, "p0": 128, "p1": 128}
 OFFLINE_AMPS = {"root": 120, "p1": 50}
@@ -170,9 +170,6 @@ class Depot:
                 # A simulated OCPP charger queues no transactions, so only the native ones get energy.
                 stays[index] = {"index": index, "start": get_time(), "energy_wh": self.random.randrange(10, 60) * (index < NATIVE_COUNT)}
             time.sleep(0.4 if get_time() < CHURN_END_SECONDS else 0.05)
-        # The register reaches the store with the next session.
-        for index in range(NATIVE_COUNT):
-            cluster.patch_charger(f"{self.id}-c{index}", demand_max_amps=32, vehicle_id=f"last-{self.id}-{index}")
 
 
 def start_node(node):
@@ -283,18 +280,14 @@ with start_cluster([make_depot(depot_id) for depot_id in SCENARIOS], "--sites") 
     depots, store_outages = [Depot(depot_id) for depot_id in SCENARIOS], []
     wait_until(lambda: all(summary["condition"] == "ok" and summary["owner"].startswith("site-") for summary in send_request("GET", "/v1/depots")[1]["depots"])
                and max(cluster.get_active_amps().values()) < 32, 60, "each site owns its depot")
-    # A connector's register counts only from its first reported session, which is a known fault.
-    for demand_amps in (32, 0):
-        for charger_id in (f"{depot.id}-c{index}" for depot in depots for index in range(NATIVE_COUNT)):
-            cluster.patch_charger(charger_id, demand_max_amps=demand_amps, **({"vehicle_id": f"first-{charger_id}"} if demand_amps else {}))
-        time.sleep(2 * SETTLE_SECONDS)
+    # A simulated charger reports its connector and its register only once it has been given a vehicle_id. This starts no session.
+    for charger_id in (f"{depot.id}-c{index}" for depot in depots for index in range(NATIVE_COUNT)):
+        cluster.patch_charger(charger_id, demand_max_amps=0, vehicle_id="none")
     start_time = time.monotonic()
     targets = [sample_chargers, sample_conditions, *([fail_central_nodes] if LOSES_STORES else [])]
     threads = [threading.Thread(target=target) for target in targets + [method for depot in depots for method in (depot.inject_faults, depot.change_caps, depot.change_vehicles)]]
-    for thread in threads:
-        thread.start()
-    for thread in threads:
-        thread.join()
+    with run_threads(threads):
+        sleep_until(END_SECONDS)
     for depot in depots:
         depot.record["sessions"] = send_request("GET", f"/v1/sessions?depot={depot.id}&limit=500")[1]["sessions"]
         depot.record["energy"] = send_request("GET", f"/v1/depots/{depot.id}/energy")[1]

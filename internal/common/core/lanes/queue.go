@@ -35,6 +35,7 @@ type item[K comparable, V any] struct {
 
 type list[K comparable, V any] struct {
 	head, tail *item[K, V]
+	length     int
 	// bypassCount counts the items popped from higher lanes since this lane
 	// was last served or empty.
 	bypassCount int
@@ -82,6 +83,19 @@ func (q *Queue[K, V]) Pop() (key K, lane wire.Lane, value V, found bool) {
 	key, lane, value = head.key, head.lane, head.value
 	q.releaseItem(head)
 	return key, lane, value, true
+}
+
+// GetSafetyCount returns the number of keys in the safety lane.
+func (q *Queue[K, V]) GetSafetyCount() int {
+	return q.lanes[wire.Lane_LANE_SAFETY].length
+}
+
+// PopSafety is Pop for the safety lane alone.
+func (q *Queue[K, V]) PopSafety() (value V, found bool) {
+	if head := q.lanes[wire.Lane_LANE_SAFETY].head; head != nil {
+		return q.Remove(head.key)
+	}
+	return value, false
 }
 
 // Remove removes and returns the value queued for key, if any.
@@ -140,6 +154,7 @@ func (l *list[K, V]) append(added *item[K, V]) {
 		l.tail.next = added
 	}
 	l.tail = added
+	l.length++
 }
 
 func (l *list[K, V]) unlink(removed *item[K, V]) {
@@ -153,7 +168,7 @@ func (l *list[K, V]) unlink(removed *item[K, V]) {
 	} else {
 		removed.next.previous = removed.previous
 	}
-	if l.head == nil {
+	if l.length--; l.length == 0 {
 		l.bypassCount = 0
 	}
 }

@@ -7,11 +7,15 @@ import "unsafe"
 
 // Object requests all of *pointer, which may be nil.
 func Object[T any](pointer *T) {
-	requestLines(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer))
+	if pointer != nil { // Each request for an unmapped page costs a walk of the page tables.
+		requestLines(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer))
+	}
 }
 
 // Slice requests all elements of a short slice.
 func Slice[T any](elements []T) {
 	var element T
-	requestLines(unsafe.Pointer(unsafe.SliceData(elements)), uintptr(len(elements))*unsafe.Sizeof(element))
+	if len(elements) > 0 {
+		requestLines(unsafe.Pointer(unsafe.SliceData(elements)), uintptr(len(elements))*unsafe.Sizeof(element))
+	}
 }

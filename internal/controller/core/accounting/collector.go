@@ -78,7 +78,11 @@ func (c *Collector) RecordStatus(now unit.Instant, source Charger, status *charg
 	}
 	for _, reported := range status.Connectors {
 		if reported.Id >= 1 && reported.Id <= maxConnectorCount {
-			c.recordConnector(statusTime{now, status.Clock}, sender.getConnector(uint32(reported.Id)), reported, findVehicle)
+			at, target := statusTime{now, status.Clock}, sender.getConnector(uint32(reported.Id))
+			// An OCPP charger queues its transactions while it is cut off.
+			if c.recordConnector(at, target, reported, findVehicle); status.Ocpp == nil && reported.Session == nil && reported.RegisterWh != nil {
+				c.recordIdleRegister(at, target, reported)
+			}
 		}
 	}
 }
@@ -136,4 +140,20 @@ func (c *Collector) recordConnector(at statusTime, target *connector, reported *
 		}
 		c.addReading(target, next)
 	}
+}
+
+// recordIdleRegister queues one reading after each session, and one before the first. By those the store counts the energy that was not reported.
+func (c *Collector) recordIdleRegister(at statusTime, target *connector, reported *chargerpb.Connector) {
+	var last *chargerpb.Session
+	if count := len(reported.EndedSessions); count > 0 {
+		last = reported.EndedSessions[count-1]
+	}
+	if target.hasIdleRegister && target.idleAfterID == last.GetId() || reported.RegisterSampledAt < last.GetEndedAt() {
+		return
+	}
+	target.hasIdleRegister, target.idleAfterID, c.hasBoundary = true, last.GetId(), true
+	target.queueReading(reading{
+		sessionID: last.GetId(), start: unit.DistantPast, takenAt: at.convert(reported.RegisterSampledAt, at.receivedAt),
+		startRegisterWh: *reported.RegisterWh, hasEnded: true, hasRegister: true, isIdle: true,
+	})
 }

@@ -12,12 +12,12 @@ const maxQueuedCount = 128
 
 // reading is a wire.SessionReading by the owner's clock. start is unit.DistantPast if it is unknown.
 type reading struct {
-	sessionID             uint64
-	start, takenAt        unit.Instant
-	energyWh              int64
-	startRegisterWh       int64
-	vehicleID             string
-	hasEnded, hasRegister bool
+	sessionID                     uint64
+	start, takenAt                unit.Instant
+	energyWh                      int64
+	startRegisterWh               int64
+	vehicleID                     string
+	hasEnded, hasRegister, isIdle bool
 }
 
 // connector keeps only the readings that the store needs: a session's first and last, and those on both sides of an interval's end.
@@ -25,7 +25,10 @@ type connector struct {
 	id uint32
 	// hasLatest is set once latest is valid, and needsReport while it shows more than the readings so far.
 	hasLatest, needsReport bool
-	latest                 reading
+	// hasIdleRegister is set once a register without a session has been queued, which followed the session idleAfterID.
+	hasIdleRegister bool
+	idleAfterID     uint64
+	latest          reading
 	// queuedAt is the takenAt of the last reading that was queued.
 	queuedAt unit.Instant
 	queued   []reading
@@ -66,11 +69,14 @@ func (c *Collector) addReading(target *connector, next reading) {
 }
 
 func (c *connector) queueLatest() {
-	if !c.needsReport {
-		return
+	if c.needsReport {
+		c.queuedAt, c.needsReport = c.latest.takenAt, false
+		c.queueReading(c.latest)
 	}
-	c.queued, c.queuedAt, c.needsReport = append(c.queued, c.latest), c.latest.takenAt, false
-	if len(c.queued) <= maxQueuedCount {
+}
+
+func (c *connector) queueReading(next reading) {
+	if c.queued = append(c.queued, next); len(c.queued) <= maxQueuedCount {
 		return
 	}
 	// A reading between two others of its session shows only when the energy was drawn.

@@ -88,8 +88,8 @@ func (p *Planner) capAtTargets(limits *policy.Limits, targets []unit.Amps) *poli
 	return capped
 }
 
-// keepSlowShares makes the worst-case targets the floors of the chargers that are not fast. Those targets are their caps too,
-// which raises the equal share of a vehicle without a rank. That vehicle could otherwise take a slow charger's minimum (P8).
+// keepSlowShares makes its minimum the floor of each charger that is not fast and has a worst-case target. That target is its cap, which raises
+// the equal share of a vehicle without a rank. That vehicle could otherwise take the minimum, and a higher floor could take that vehicle's (P8).
 func (p *Planner) keepSlowShares(limits *policy.Limits) *policy.Limits {
 	if p.Order == nil || len(p.WorstCaseTargets) == 0 {
 		return limits
@@ -97,7 +97,7 @@ func (p *Planner) keepSlowShares(limits *policy.Limits) *policy.Limits {
 	kept := &policy.Limits{Caps: limits.Caps, Chargers: slices.Clone(limits.Chargers)}
 	for index, isFast := range p.isFast {
 		if c := &kept.Chargers[index]; !isFast && p.Order.GetDirective(index).Rank > 0 {
-			c.FloorAmps = max(c.FloorAmps, p.WorstCaseTargets[index])
+			c.FloorAmps = max(c.FloorAmps, min(p.WorstCaseTargets[index], p.GetLowerAmps(index)))
 		}
 	}
 	return kept

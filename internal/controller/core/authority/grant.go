@@ -67,9 +67,7 @@ func (c *Charger) ClampIncrease(amps, keptAmps unit.Amps) unit.Amps {
 	if c.KeepsLimit() {
 		amps = c.clampUnleased(amps)
 	}
-	if keptAmps = min(keptAmps, c.getRenewableAmps()); c.mayHaveTakenUnknownStep() {
-		keptAmps = 0
-	}
+	keptAmps = c.applyUnstoredSteps(min(keptAmps, c.getRenewableAmps()))
 	if amps <= keptAmps || a.isUnconfirmed {
 		return min(amps, keptAmps)
 	}
@@ -82,6 +80,10 @@ func (c *Charger) ClampIncrease(amps, keptAmps unit.Amps) unit.Amps {
 	if c.config.OCPP != nil {
 		if h := c.findHorizon(ledger.ReadingsEnd); h != nil {
 			amps = min(amps, c.getFreeAmps(h))
+		}
+		// No lease ends the limit of a charger without trust, so it gets none of the overload of max_overload_seconds.
+		if a.layout.HasLeaseOverload && !c.IsTrusted() {
+			amps = min(amps, c.getUnleasedHeadroom())
 		}
 	}
 	return max(amps, keptAmps)
@@ -134,7 +136,7 @@ func (c *Charger) Issue(now unit.Instant, grant ledger.Profile, anchoredAt unit.
 	}
 	dropAmps := c.recordFallback(grant.FallbackAmps)
 	c.sequence++
-	if c.config.OCPP != nil || c.hasUnknownSteps {
+	if c.held.followsSite = c.held.followsSite || c.hasUnknownSteps; c.config.OCPP != nil || c.held.followsSite || c.authority.site != nil {
 		c.held.latestGrant = grant
 	}
 	c.authority.ledger.Reserve(now, c.index, ledger.Reservation{Profile: grant, Sequence: c.sequence, UntrustedDropAmps: dropAmps}, 0)
@@ -166,6 +168,8 @@ func (c *Charger) checkGrant(grant *ledger.Profile, anchoredAt unit.Instant) {
 	switch {
 	case !c.isFenced:
 		c.fail("grant before the fence (S8)")
+	case c.authority.isTakeover && c.config.OCPP != nil:
+		c.fail("grant to an OCPP charger in a takeover (D6)")
 	case !c.binding.isStored:
 		c.fail("grant before the binding is stored (S12)")
 	case c.AwaitsDelegation():
@@ -184,7 +188,7 @@ func (c *Charger) checkGrant(grant *ledger.Profile, anchoredAt unit.Instant) {
 		c.fail("lease of %d/%d A for a charger whose clock is not trusted (O4)", grant.LimitAmps, grant.FallbackAmps)
 	case grant.LimitAmps > c.getRenewableAmps():
 		c.fail("grant of %d A outlasts its lease, although the restore may have lost a scheduled cap (S15)", grant.LimitAmps)
-	case !c.allowsOfflineLease(grant.LimitAmps, grant.HeldUntil):
+	case !c.AllowsOfflineLease(grant.LimitAmps, grant.HeldUntil):
 		c.fail("grant of %d A from an unconfirmed anchor does not fit the offline limits (D4)", grant.LimitAmps)
 	case !c.AllowsLease(grant.LimitAmps, grant.HeldUntil):
 		c.fail("lease outlasts the stored hold by %v (S7)", grant.HeldUntil.Sub(c.usable.HeldUntil))
@@ -226,5 +230,5 @@ func (c *Charger) checkIncrease(amps unit.Amps) {
 // It may not for one write after a charger was silent, because a successor would
 // hold the charger's current only for the time that the record names (S7).
 func (c *Charger) AllowsLease(limitAmps unit.Amps, heldUntil unit.Instant) bool {
-	return (heldUntil <= c.usable.HeldUntil || limitAmps <= c.usable.FallbackAmps) && c.allowsOfflineLease(limitAmps, heldUntil)
+	return (heldUntil <= c.usable.HeldUntil || limitAmps <= c.usable.FallbackAmps) && c.AllowsOfflineLease(limitAmps, heldUntil)
 }

@@ -134,6 +134,9 @@ func (c *Charger) getAllowedAmps(h *horizon, at ledger.Breakpoint) unit.Amps {
 	case c.share != shareStored:
 		keptAmps = min(keptAmps, c.GetKnownShare())
 	}
+	if c.hasUnstoredOverdrawAtSite() {
+		keptAmps = min(keptAmps, c.held.latestGrant.GetAmpsAt(at, unit.DistantPast))
+	}
 	// A higher share is an increase once the readings end, and the backup's ratings may be too high (S15).
 	if h.From == ledger.ReadingsEnd && c.authority.isUnconfirmed {
 		return keptAmps
@@ -187,7 +190,8 @@ func (c *Charger) addStepCeilings(now unit.Instant, ceiling *ledger.Profile) {
 			}
 			// A cut may be acknowledged 5 ms after a start, and before the rule's activation arrives.
 			// The history finds that excess only if the ceiling at the start has not fallen meanwhile.
-			if !h.From.IsAfterReadings && step.From.Nominal <= a.clock.GetLatestStoreTime(now) {
+			// An offline site has no history, and stays unsure of a start for 2% of its outage.
+			if !h.From.IsAfterReadings && step.From.Nominal <= a.clock.GetLatestStoreTime(now) && a.recordsHistory() {
 				heldAmps := written.GetAmpsAt(ledger.Breakpoint{Nominal: step.From.Nominal, IsAfterReadings: !a.hasReadings()}, unit.DistantPast)
 				amps, ceiling.LimitAmps = max(amps, heldAmps), max(ceiling.LimitAmps, heldAmps)
 			}

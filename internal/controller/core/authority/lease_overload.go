@@ -29,22 +29,28 @@ func (a *Authority) ListUnleasedCaps() layout.Counters {
 
 // clampUnleased returns the part of amps that a grant may leave after its lease.
 func (c *Charger) clampUnleased(amps unit.Amps) unit.Amps {
-	a := c.authority
-	if !a.layout.HasLeaseOverload {
+	if !c.authority.layout.HasLeaseOverload {
 		return amps
 	}
 	// An inherited ceiling may never have been granted, so only a fallback that the charger has reported needs no headroom.
 	_, keptAmps := c.account.GetStanding(unit.DistantPast)
-	if c.config.OCPP != nil && c.account.IsEstimate() {
+	// A site may have given even that to others, after a step (D7).
+	if c.config.OCPP != nil && c.account.IsEstimate() || c.authority.isTakeover && c.account.HasInheritedCurrent() {
 		keptAmps = 0
 	}
 	if amps <= keptAmps {
 		return amps
 	}
+	return max(min(amps, c.getUnleasedHeadroom()), keptAmps)
+}
+
+// getUnleasedHeadroom returns what the other chargers leave of the unleased caps above the charger.
+func (c *Charger) getUnleasedHeadroom() unit.Amps {
+	a, amps := c.authority, unit.Unlimited
 	for _, counter := range c.config.Counters {
 		if capAmps := a.getUnleasedCap(counter); capAmps != policy.NoCap {
 			amps = min(amps, capAmps-(a.ledger.SumFallbackExposures(counter)-c.account.GetFallbackExposure()))
 		}
 	}
-	return max(amps, keptAmps)
+	return amps
 }

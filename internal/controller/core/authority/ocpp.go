@@ -26,6 +26,8 @@ type ocppState struct {
 type heldLimit struct {
 	// latestGrant is valid once this owner has issued a grant.
 	latestGrant ledger.Profile
+	// followsSite is set, for any charger, from a grant beside a site's unknown steps on.
+	followsSite bool
 	// These are the arguments of the latest SetKnownLimit.
 	knownAmps      unit.Amps
 	isUncontrolled bool

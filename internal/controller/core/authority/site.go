@@ -16,6 +16,8 @@ import (
 type siteState struct {
 	// isOffline is the argument of SetOffline.
 	isOffline bool
+	// isStoreLost is the argument of SetStoreLost.
+	isStoreLost bool
 	// delegations is indexed like the chargers.
 	delegations []delegation
 	// unsent lists the chargers whose record has changed since it was last sent to the store.
@@ -76,13 +78,22 @@ func (c *Charger) AwaitsDelegation() bool {
 	return c.authority.site != nil && !c.config.Draining && !c.IsDelegated()
 }
 
-// HasBindingOfflineLimit reports whether any offline limit is below its circuit's rating.
+// GetAnchorCutoff returns the instant before which the charger's Status must have arrived to anchor a lease (S6, D3).
+// One that is not delegated may have drained and got another owner, of which only a confirmation would tell (D2).
+func (c *Charger) GetAnchorCutoff() unit.Instant {
+	if c.IsDelegated() {
+		return c.authority.clock.GetAnchorCutoff()
+	}
+	return c.authority.clock.GetStoreConfirmedAt()
+}
+
+// HasBindingOfflineLimit reports whether any offline limit is below what its circuit's rating allows without readings, which includes the overload of max_overload_seconds.
 func (a *Authority) HasBindingOfflineLimit() bool {
 	return layout.ContainsIndex(len(a.layout.OfflineLimits), func(counter int) bool { return a.isOfflineLimitBinding(int32(counter)) })
 }
 
 func (a *Authority) isOfflineLimitBinding(counter int32) bool {
-	return a.layout.OfflineLimits[counter] < a.layout.Circuits[a.layout.GetCircuit(counter)].RatingAmps
+	return a.layout.OfflineLimits[counter] < a.layout.Circuits[a.layout.GetCircuit(counter)].WorstCaseRatingAmps
 }
 
 // SetOffline says whether the policy has the offline limits as caps, and leases may run from unconfirmed anchors (D4).
@@ -90,9 +101,18 @@ func (a *Authority) SetOffline(isOffline bool) {
 	a.site.isOffline = isOffline
 }
 
-// allowsOfflineLease is false for a lease from an unconfirmed anchor that does not fit the offline limits beside all that
+// SetStoreLost says whether the site has had no confirmation for so long that the cap history has a gap.
+func (a *Authority) SetStoreLost(isStoreLost bool) {
+	a.site.isStoreLost = isStoreLost
+}
+
+func (a *Authority) recordsHistory() bool {
+	return a.site == nil || !a.site.isStoreLost
+}
+
+// AllowsOfflineLease is false for a lease from an unconfirmed anchor that does not fit the offline limits beside all that
 // outlasts the confirmed leases (D4). So those limits hold one lease after the latest confirmation, even if every cut is lost.
-func (c *Charger) allowsOfflineLease(limitAmps unit.Amps, heldUntil unit.Instant) bool {
+func (c *Charger) AllowsOfflineLease(limitAmps unit.Amps, heldUntil unit.Instant) bool {
 	a := c.authority
 	if a.site == nil || !a.site.isOffline || heldUntil < c.getConfirmedHoldEnd() {
 		return true
@@ -102,17 +122,22 @@ func (c *Charger) allowsOfflineLease(limitAmps unit.Amps, heldUntil unit.Instant
 			return false
 		}
 		freeAmps := policy.SubtractBaseLoad(a.layout.OfflineLimits[counter], a.policy.WorstBaseLoad.Get(counter)) - limitAmps
-		if a.ledger.GetReserved(counter)-c.account.GetExposure() <= freeAmps || limitAmps <= c.account.GetExposureAfter(c.getConfirmedHoldEnd()) {
+		if a.ledger.GetReserved(counter)-c.account.GetExposure() <= freeAmps || limitAmps <= c.getOutlastingAmps() {
 			return false
 		}
 		for index := range a.layout.IterateChargers(counter) {
 			if other := &a.chargers[index]; other != c {
-				// A renewal may raise a fallback to the configured one without any headroom.
-				freeAmps -= max(other.account.GetExposureAfter(other.getConfirmedHoldEnd()), min(other.config.FallbackAmps, other.account.GetExposure()))
+				// A renewal may raise a fallback to the configured one without any headroom, but not above the standing limit.
+				freeAmps -= max(other.getOutlastingAmps(), min(other.config.FallbackAmps, other.account.GetStandingLimit()))
 			}
 		}
 		return freeAmps < 0
 	})
+}
+
+// getOutlastingAmps returns what the charger may still draw once every lease from a confirmed anchor is over.
+func (c *Charger) getOutlastingAmps() unit.Amps {
+	return c.account.GetSettledExposureAfter(c.getConfirmedHoldEnd())
 }
 
 // getConfirmedHoldEnd returns when every lease from an anchor that the store has confirmed is over.
@@ -151,8 +176,8 @@ func (a *Authority) inheritSiteBounds(update *wire.DepotUpdate) {
 	}
 }
 
-// getKnownStepAmps returns the most that a charger with a site's unknown steps may keep at a scheduled start
-// without headroom (D10). Its ceilings may cover current that the site has given to others from then on.
+// getKnownStepAmps returns the most that a charger with unknown steps, of a site or from before a restore, may keep at a scheduled start
+// without headroom (D10). Its ceilings may cover current that a predecessor has given to others from then on.
 func (c *Charger) getKnownStepAmps(at ledger.Breakpoint) unit.Amps {
 	if !c.HasIssuedGrant() {
 		return 0
@@ -160,7 +185,13 @@ func (c *Charger) getKnownStepAmps(at ledger.Breakpoint) unit.Amps {
 	return c.held.latestGrant.GetAmpsAt(at, c.authority.clock.GetEarliest(at.Nominal))
 }
 
-// unknownStepState is that of any owner that follows a site.
+// hasUnstoredOverdrawAtSite reports whether a native charger's ceilings have risen to its maximum without headroom, while the caps above it
+// still pass for enforced. Any other owner can use such ceilings only once the store has them, and with them the overdraw (D2).
+func (c *Charger) hasUnstoredOverdrawAtSite() bool {
+	return c.authority.site != nil && c.config.OCPP == nil && c.isOverdrawing && !c.isOverdrawStored
+}
+
+// unknownStepState is that of any owner that follows a site or a restore.
 type unknownStepState struct {
 	// isResolved is set once every charger with unknown steps has had a grant.
 	isResolved bool
@@ -184,7 +215,15 @@ func (a *Authority) RecordPassedStart() {
 	a.unknownSteps.hasStartPassed = true
 }
 
-// mayHaveTakenUnknownStep reports whether the charger's report may be from before a step that an exceeded cap relies on (D10).
-func (c *Charger) mayHaveTakenUnknownStep() bool {
-	return c.authority.unknownSteps.hasStartPassed && c.awaitsKnownSteps() && c.isAboveCap()
+// applyUnstoredSteps lowers keptAmps by the passed steps that an exceeded cap may rely on, and that no step ceiling has (D10).
+// The ceilings that a site's successor writes cover the inherited limit, so they lack its own first steps too.
+func (c *Charger) applyUnstoredSteps(keptAmps unit.Amps) unit.Amps {
+	switch a := c.authority; {
+	case a.unknownSteps.hasStartPassed && c.awaitsKnownSteps() && c.isAboveCap():
+		return 0
+	case c.held.followsSite && len(c.held.latestGrant.Steps) > 0 && c.isAboveCap():
+		kept := ledger.Profile{LimitAmps: keptAmps, HeldUntil: unit.DistantFuture, Steps: c.held.latestGrant.Steps}
+		return kept.GetAmpsAt(ledger.Breakpoint{Nominal: a.clock.GetPassedTime()}, unit.DistantPast)
+	}
+	return keptAmps
 }

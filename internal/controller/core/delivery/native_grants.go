@@ -70,6 +70,14 @@ func (n *native) Serve(now unit.Instant, limitAmps unit.Amps) {
 // serveGrant sends a new grant or repeats the latest one, if either is due.
 func (n *native) serveGrant(now unit.Instant, allowedAmps unit.Amps) {
 	limitAmps, hasAnchor := n.chooseLimit(now, allowedAmps)
+	if n.isBoundBySiteLease() {
+		terms := n.offerTerms(now, limitAmps, n.anchors.newest)
+		if n.awaitsTakeoverAnswers(now, &terms) {
+			n.serveFence(now)
+			return
+		}
+		n.needsGrant = n.needsGrant || n.Authority.MayOutlastSiteLease(&terms)
+	}
 	if n.needsRenewalFirst(now, limitAmps) && n.sendGrant(now, n.GrantedAmps, wire.Lane_LANE_CUT) {
 		n.lease.isHeldBack = true
 		return
@@ -178,8 +186,11 @@ func (n *native) getKnownAmps(now unit.Instant) unit.Amps {
 	// The charger discards the latest grant, and the one before it may have been lost seconds ago.
 	amps := min(n.getAmpsUnder(now, n.unconditionalGrant), certainAmps)
 	// The Status with the vehicle may have been on its way for 20 s, in which the charger has taken a step.
-	if from := n.lease.anchor; n.unconditionalGrant.GetBootId() == from.bootID && from.bootID == n.anchors.newest.bootID {
-		amps = applyPassedSteps(amps, n.unconditionalGrant, from.clock+n.anchors.getAge(now, from).Microseconds())
+	// The lease's anchor may have been delayed too, but not that of the steps.
+	for _, from := range [...]anchor{n.lease.anchor, n.lease.stepAnchor} {
+		if n.unconditionalGrant.GetBootId() == from.bootID && from.bootID == n.anchors.newest.bootID {
+			amps = applyPassedSteps(amps, n.unconditionalGrant, from.clock+n.anchors.getAge(now, from).Microseconds())
+		}
 	}
 	return amps
 }
@@ -233,14 +244,14 @@ func (n *native) serveFence(now unit.Instant) {
 	case isSent && (n.isResendDue || lane > n.lane):
 		n.repeat(now, lane)
 	case n.isResendDue:
-		n.send(now, lane, &chargerpb.Downlink{Fence: &chargerpb.Fence{Epoch: epoch}})
+		n.send(now, lane, &chargerpb.Downlink{Fence: &chargerpb.Fence{Epoch: epoch, IsTakeover: n.Authority.IsInTakeover()}})
 	}
 }
 
 // chooseAnchor returns the anchor of a grant of limitAmps.
 func (n *native) chooseAnchor(now unit.Instant, limitAmps unit.Amps) anchor {
 	a := n.Authority
-	confirmed := n.anchors.confirm(n.depot.Clock.GetAnchorCutoff())
+	confirmed := n.anchors.confirm(n.Authority.GetAnchorCutoff())
 	if n.mayExtendLease(now, limitAmps) && a.AllowsLease(limitAmps, n.getHoldEnd(confirmed)) {
 		return confirmed
 	}
@@ -288,6 +299,7 @@ func (n *native) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane
 	reservation.Steps = n.timeSteps(grant, &terms, stepAnchor)
 	epoch, sequence := a.Issue(now, reservation, from.receivedAt)
 	grant.Epoch, grant.Sequence = uint64(epoch), uint64(sequence)
+	n.limitToSiteLease(grant, &terms)
 	if !grant.RequiresIdle {
 		if n.awaitsIdleGrant && n.discardsIdleGrants() {
 			// The awaited grant will never be answered, so the wait starts again with this one.
@@ -369,6 +381,10 @@ func (n *native) canRenew(now unit.Instant) bool {
 	if !n.IsConnected || !n.mayExtendLease(now, n.GrantedAmps) {
 		return false
 	}
-	confirmed := n.anchors.confirm(n.depot.Clock.GetAnchorCutoff())
-	return confirmed.bootID != n.lease.anchor.bootID || confirmed.getTimeSince(n.lease.anchor) >= charger.StatusPeriod/2 || n.hasEarlySteps(confirmed)
+	confirmed := n.anchors.confirm(n.Authority.GetAnchorCutoff())
+	isNewer := confirmed.bootID != n.lease.anchor.bootID || confirmed.getTimeSince(n.lease.anchor) >= charger.StatusPeriod/2
+	// A renewal that D4 refuses would repeat the present lease, and be due again at once.
+	// After a step, the target is below the latest grant's limit, and no other grant is due for that.
+	renewedAmps := min(n.GrantedAmps, n.Authority.GetGoal().TargetAmps)
+	return isNewer && n.Authority.AllowsOfflineLease(renewedAmps, n.getHoldEnd(confirmed)) || n.hasEarlySteps(confirmed)
 }

@@ -125,7 +125,7 @@ func (n *native) getRetimingTime() unit.Instant {
 
 // getStepAnchor returns the anchor from which steps are timed. It need not be that of their lease.
 func (n *native) getStepAnchor() anchor {
-	n.anchors.confirm(n.depot.Clock.GetAnchorCutoff())
+	n.anchors.confirm(n.Authority.GetAnchorCutoff())
 	return n.anchors.forSteps
 }
 

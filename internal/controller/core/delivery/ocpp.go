@@ -253,7 +253,7 @@ func (o *ocpp) addAnchor(now unit.Instant) {
 		o.clockMissingAt = now
 	}
 	o.readingCount++
-	o.anchors.add(added, o.depot.Clock.GetAnchorCutoff())
+	o.anchors.add(added, o.Authority.GetAnchorCutoff())
 }
 
 // readDemand keeps the known demand until the charger has reported on this connection.

@@ -128,9 +128,6 @@ func (d *Depot) ControlAdmission(now unit.Instant, a *authority.Authority, limit
 		}
 	}
 	r.lowerLimitable()
-	if d.Layout.HasLeaseOverload {
-		r.boundUnleasedIncreases()
-	}
 	r.shareAmongUntrusted()
 	r.admitTransactions()
 	for position, o := range r.stations {
@@ -219,21 +216,6 @@ func (r *admissionPass) lowerLimitable() {
 				o.admission.maxAmps = min(previousAmps, max(previousAmps-excessAmps, goal.Demand.GetLowerAmps(o.getConfig().MinAmps)))
 			}
 			headroom.Add(o.getConfig(), previousAmps-o.admission.maxAmps)
-		}
-	}
-}
-
-// boundUnleasedIncreases lets a charger without trust rise only into what the rating leaves beside the others' draw. The ledger
-// would let it rise into the overload of max_overload_seconds, because it counts at its hardware maximum already.
-func (r *admissionPass) boundUnleasedIncreases() {
-	headroom := r.authority.ListUnleasedCaps()
-	r.lowerToUnleasedHeadroom(headroom, r.getDrawOrExposure)
-	for _, o := range r.stations {
-		if o.sharesCurrent() && o.isLimitable() {
-			drawAmps := o.getDrawBound(r.now)
-			addedAmps := max(min(o.getLowestHeadroom(headroom), min(o.Authority.GetGoal().TargetAmps, o.admission.maxAmps)-drawAmps), 0)
-			o.admission.maxAmps = min(o.admission.maxAmps, drawAmps+addedAmps)
-			headroom.Add(o.getConfig(), -addedAmps)
 		}
 	}
 }

@@ -66,7 +66,7 @@ func (o *ocpp) Serve(now unit.Instant, limitAmps unit.Amps) {
 	o.depot.NeedsAdmissionControl = o.depot.NeedsAdmissionControl || o.needsAdmissionControl()
 	o.sendAdmission()
 	o.sendStorageReceipt()
-	from := o.anchors.confirm(o.depot.Clock.GetAnchorCutoff())
+	from := o.anchors.confirm(o.Authority.GetAnchorCutoff())
 	a.SetClockMissing(now, from.receivedAt <= o.clockMissingAt)
 	a.SetKnownLimit(max(o.getKnownAmps(now), o.getProvenAmps(now)), o.IsUncontrolled)
 	a.SetKnownFallback(o.Reported.FallbackAmps, o.accepted != nil)
@@ -124,7 +124,9 @@ func (o *ocpp) holdsBackStop(now unit.Instant, allowedAmps unit.Amps) bool {
 	a, targetAmps := o.Authority, o.Authority.GetGoal().TargetAmps
 	// Only a grant shows whether the charger follows any limit, and tells its gateway to refuse transactions (S15).
 	mayNeedRefusal := a.IsUnconfirmed() && o.IsUncontrolled && o.admission.hasBeenIdle && !o.hasTransaction()
-	if allowedAmps > 0 || min(o.GrantedAmps, targetAmps) == 0 || mayNeedRefusal {
+	// Without an accepted grant for a whole lease, a vehicle runs only on its fallback, and only an acceptance allows more again.
+	hasStoppedItself := o.isUnacceptedForALease(now) && a.RoundToMinimum(a.GetAccount().GetFallbackExposure()) == 0
+	if allowedAmps > 0 || min(o.GrantedAmps, targetAmps) == 0 || mayNeedRefusal || hasStoppedItself {
 		o.stopHeldSince = unit.DistantFuture
 		return false
 	}
@@ -161,14 +163,18 @@ func (o *ocpp) awaitsFallbackCeiling(now unit.Instant) bool {
 	return isWaiting
 }
 
+func (o *ocpp) isUnacceptedForALease(now unit.Instant) bool {
+	return now.Sub(o.unacceptedSince) > getLeaseDuration(o.getConfig())
+}
+
 func (o *ocpp) clampLimit(now unit.Instant, limitAmps unit.Amps) unit.Amps {
-	a, config := o.Authority, o.getConfig()
+	a := o.Authority
 	if !o.sharesCurrent() { // Its setup may have been completed since the last ControlAdmission.
 		o.admission.freeAmps = 0
 	}
 	limitAmps = max(limitAmps, min(o.admission.freeAmps, a.GetGoal().TargetAmps))
 	// A charger that accepts nothing must not hold current for ever.
-	if now.Sub(o.unacceptedSince) > getLeaseDuration(config) {
+	if o.isUnacceptedForALease(now) {
 		limitAmps = min(limitAmps, a.GetAccount().GetFallbackExposure())
 	}
 	limitAmps = min(o.clampForLostCap(limitAmps), a.GetCeiling(), o.admission.maxAmps)
@@ -213,7 +219,7 @@ func (o *ocpp) isLive(now unit.Instant, from anchor) bool {
 // renewal, which waits for the newest anchor and for a periodic confirmation.
 func (o *ocpp) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane, isDue bool) (isSent bool) {
 	a := o.Authority
-	from := o.anchors.confirm(o.depot.Clock.GetAnchorCutoff())
+	from := o.anchors.confirm(o.Authority.GetAnchorCutoff())
 	isUsable := o.isLive(now, from) && (isDue || from != o.lease.anchor)
 	if !isUsable || !a.AllowsLease(limitAmps, from.receivedAt.Add(GetHold(o.getConfig()))) {
 		o.depot.Unanchored.Add(o.Index)

@@ -123,6 +123,9 @@ func (o *ocpp) readHandover(status *chargerpb.Status) (hasChanged bool) {
 	}
 	stored := reported.Handover.CloneVT()
 	stored.PauseStart, stored.MayBePaused = 0, false
+	if o.predatesProfileDoubt(status) {
+		stored.IsGuardUnconfirmed, stored.MayLackLease, stored.ProfileDoubtEpoch = true, true, m.Handover.ProfileDoubtEpoch
+	}
 	// Those are the billing messages of format version 4, until the store has moved them to the outbox.
 	stored.ProtoReflect().SetUnknown(m.Handover.ProtoReflect().GetUnknown())
 	if hasChanged = !stored.EqualVT(m.Handover); hasChanged {
@@ -130,7 +133,9 @@ func (o *ocpp) readHandover(status *chargerpb.Status) (hasChanged bool) {
 	}
 	// On any other connection, a later one may have renewed the lease and so postponed the pause.
 	if o.isInUse(status) {
-		o.handover = reported.Handover
+		if o.handover = reported.Handover; reported.Handover.EqualVT(m.Handover) {
+			o.handover = m.Handover // One copy of 700 bytes serves both.
+		}
 	}
 	return hasChanged
 }
@@ -143,8 +148,16 @@ func (o *ocpp) takesHandover(status *chargerpb.Status) bool {
 	return status.Ocpp.Handover != nil && (o.isInUse(status) || status.BootId >= o.deviceState.HandoverConnectionId)
 }
 
+// predatesProfileDoubt reports whether the connection may have ended before the restore or the closure that has set may_lack_lease.
+// A later connection, of which the store knows nothing, may then have lost either profile (O6).
+func (o *ocpp) predatesProfileDoubt(status *chargerpb.Status) bool {
+	stored, reported := o.deviceState.Handover, status.Ocpp
+	knownEpoch := max(status.Epoch, reported.Refusal.GetEpoch(), reported.Handover.GetProfileDoubtEpoch())
+	return stored.GetMayLackLease() && knownEpoch < stored.ProfileDoubtEpoch && !o.isInUse(status)
+}
+
 func (o *ocpp) readStorageRequest() {
-	if o.storageRequest = 0; o.takesHandover(o.status) {
+	if o.storageRequest = 0; o.takesHandover(o.status) && !o.predatesProfileDoubt(o.status) {
 		o.storageRequest = o.status.Ocpp.StorageRequest
 	}
 }

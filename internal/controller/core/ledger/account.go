@@ -32,6 +32,8 @@ type entry struct {
 	// settledAt is set once a later limit is in force at the charger. Until then
 	// the vehicle may still be following this one.
 	settledAt unit.Instant
+	// timedAt is no earlier than the instants from which the lease and the steps run.
+	timedAt unit.Instant
 }
 
 func (e *entry) isSuperseded() bool {
@@ -196,9 +198,10 @@ func (a *Account) computeExposure(at Breakpoint, earliest unit.Instant, isDelaye
 	amps := a.floorAmps
 	for index := range a.entries {
 		e, at := &a.entries[index], at
-		if a.isSettlingConfirmed(e) && e.settledAt <= a.clock.GetEarliest(at.Nominal) {
+		if a.isSettledBy(e, at.Nominal) {
 			continue
 		}
+		earliest := max(earliest, a.clock.GetEarliestBeforeStalls(e.timedAt, at.Nominal))
 		if isDelayed {
 			at.Nominal = max(at.Nominal.Add(-a.getDelay(e)), 0)
 		}
@@ -211,6 +214,11 @@ func (a *Account) computeExposure(at Breakpoint, earliest unit.Instant, isDelaye
 		amps = max(amps, a.ceiling.applySteps(e.GetAmpsAt(at, earliest), at, unit.DistantPast))
 	}
 	return amps
+}
+
+// isSettledBy reports whether the vehicle no longer follows the entry when the store's clock shows storeTime.
+func (a *Account) isSettledBy(e *entry, storeTime unit.StoreTime) bool {
+	return a.isSettlingConfirmed(e) && e.settledAt <= max(a.clock.GetEarliest(storeTime), a.clock.GetEarliestBeforeStalls(e.settledAt.Add(-a.settle), storeTime))
 }
 
 // isSettlingConfirmed reports whether a confirmation was requested after the entry was superseded. Only then can settledAt

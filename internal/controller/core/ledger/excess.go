@@ -63,8 +63,8 @@ type Constraint struct {
 	Counter int32
 	From    Breakpoint
 	Amps    unit.Amps
-	// LaterBound, unless it is nil, is the most that the chargers count for at a later breakpoint.
-	LaterBound *unit.Amps
+	// PeakSince, unless it is nil, limits the chargers at a later breakpoint to their highest load from that instant on.
+	PeakSince *unit.Instant
 	// CountsDoubts adds the suspected draws, and the current that only the steps of untrusted clocks have freed.
 	CountsDoubts bool
 }
@@ -110,8 +110,11 @@ func (v *View) computeLoad(c Constraint) load {
 		later.limitChargers(present.chargerAmps, present.doubtedAmps)
 		later.confirmedAmps = 0
 	}
-	if c.LaterBound != nil {
-		later.limitChargers(*c.LaterBound, present.doubtedAmps)
+	if c.PeakSince != nil {
+		boundAmps, confirmedAmps := v.getPeakBounds(c.Counter, *c.PeakSince)
+		later.limitChargers(boundAmps, present.doubtedAmps)
+		// The ceilings of a charger that has just answered pass for confirmed, although its peak was only those ceilings.
+		later.confirmedAmps = min(later.confirmedAmps, confirmedAmps)
 	}
 	return later
 }
@@ -159,15 +162,16 @@ func (v *View) ComputePeakExcess(c Constraint, since unit.Instant) Excess {
 	return highest
 }
 
-// GetPeakBound returns the highest GetBound from since on.
-func (v *View) GetPeakBound(counter int32, since unit.Instant) unit.Amps {
-	amps := v.GetBound(counter)
+// getPeakBounds returns the highest GetBound from since on, and the highest part of one that was no mere upper bound.
+func (v *View) getPeakBounds(counter int32, since unit.Instant) (amps, confirmedAmps unit.Amps) {
+	present := v.getLoad(counter)
+	amps, confirmedAmps = present.chargerAmps, present.confirmedAmps
 	for _, p := range v.counters[counter].peaks {
 		if p.until >= since {
-			amps = max(amps, p.chargerAmps)
+			amps, confirmedAmps = max(amps, p.chargerAmps), max(confirmedAmps, p.confirmedAmps)
 		}
 	}
-	return amps
+	return amps, confirmedAmps
 }
 
 func (v *View) getLoad(counter int32) load {
@@ -267,7 +271,7 @@ func (l *Ledger) recordJoinedPeak(now unit.Instant, old *Ledger, counter int32) 
 	joined, hasCut := peak{load{baseLoadAmps: l.baseLoad.Get(counter), isUndated: true}, now, l.clock.GetSkewSum()}, false
 	for charger := range l.layout.IterateChargers(counter) {
 		own := l.layout.GetChargerCounter(charger)
-		amps := l.GetPeakBound(own, l.clock.GetConfirmedAt())
+		amps, _ := l.getPeakBounds(own, l.clock.GetConfirmedAt())
 		if joined.chargerAmps += amps; amps > l.GetBound(own) {
 			previous, exists := old.layout.FindCharger(l.layout.Chargers[charger].ID)
 			hasCut = hasCut || exists && (!hasOldCounter || !slices.Contains(old.layout.Chargers[previous].Counters, oldCounter))

@@ -126,7 +126,11 @@ func (l *Ledger) Reserve(now unit.Instant, charger int, added Reservation, stepD
 	account.entries = slices.DeleteFunc(account.entries, func(e entry) bool {
 		return e.jumpSum == jumpSum && added.covers(&e.Profile) && added.getOfflineAmps() >= e.getOfflineAmps()
 	})
-	account.entries = append(account.entries, entry{added, jumpSum, unit.DistantFuture})
+	timedAt := now
+	if added.Sequence > 0 { // The anchors of a grant are confirmed (S6).
+		timedAt = min(now, l.clock.GetAnchorCutoff()-1)
+	}
+	account.entries = append(account.entries, entry{added, jumpSum, unit.DistantFuture, timedAt})
 	l.updateAccount(now, charger)
 }
 
@@ -162,7 +166,7 @@ func (l *Ledger) RecordLimit(now unit.Instant, charger int, sequence unit.Sequen
 	account := &l.accounts[charger]
 	for index := range account.entries {
 		if e := &account.entries[index]; e.Sequence == sequence && !e.isSuperseded() && limitAmps <= e.FallbackAmps && e.LimitAmps > e.FallbackAmps {
-			settling := entry{e.Reservation, e.jumpSum, l.getSettledAt(now, charger)}
+			settling := entry{e.Reservation, e.jumpSum, l.getSettledAt(now, charger), e.timedAt}
 			e.LimitAmps = e.FallbackAmps
 			account.entries = slices.Insert(account.entries, index, settling)
 			l.releaseSettled(now, charger, unit.DistantPast)

@@ -97,3 +97,14 @@ func TestSettlingEndsBeforeAStartOnlyByALaterConfirmation(t *testing.T) {
 		require.Equal(t, expectedAmps, subject.GetAccount(0).GetExposureAt(start), "after a stall of %v", stall)
 	}
 }
+
+// A successor has counted a stored ceiling of 32 A until the charger reported 6 A. The ceiling stays until the next write.
+func TestPeakOfAStoredCeilingConfirmsNoExcessAfterTheReadings(t *testing.T) {
+	subject, ceiling := newTestLedger(), NewConstantProfile(32)
+	subject.SetCeiling(0, 0, ceiling, true)
+	subject.Reserve(0, 0, Reservation{Profile: ceiling, IsStoredCeiling: true}, 0)
+	subject.RaiseBounds(0, unit.Unlimited)
+	subject.Replace(1, 0, Reservation{Profile: NewConstantProfile(6)}, 0, 0)
+	excess := subject.ComputeExcess(Constraint{From: ReadingsEnd, Amps: 4, PeakSince: new(unit.Instant(0))})
+	require.Equal(t, Excess{Amps: 28, ChargerAmps: 28, ConfirmedAmps: 2}, excess)
+}

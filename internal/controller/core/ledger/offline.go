@@ -1,6 +1,10 @@
 package ledger
 
-import "github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+import (
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+)
 
 // getOfflineAmps returns what the reservation lets the charger draw once its lease has ended by its own clock.
 func (r *Reservation) getOfflineAmps() unit.Amps {
@@ -33,4 +37,16 @@ func (v *View) SumFallbackExposures(counter int32) (amps unit.Amps) {
 		amps += v.accounts[charger].GetFallbackExposure()
 	}
 	return amps
+}
+
+// GetSettledExposureAfter is GetExposureAfter without the superseded reservations whose vehicle has settled by instant.
+// It needs an owner whose clock does not stall, as a site's.
+func (a *Account) GetSettledExposureAfter(instant unit.Instant) unit.Amps {
+	isSettled := func(e entry) bool { return e.settledAt <= instant }
+	if !slices.ContainsFunc(a.entries, isSettled) {
+		return a.GetExposureAfter(instant)
+	}
+	settled := *a
+	settled.entries = slices.DeleteFunc(slices.Clone(a.entries), isSettled)
+	return settled.GetExposureAfter(instant)
 }

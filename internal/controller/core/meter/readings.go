@@ -91,6 +91,8 @@ type Readings struct {
 	latestEnd unit.Instant
 	// hasRisen is set if a reading since the latest Advance is above its predecessor on any phase.
 	hasRisen bool
+	// awaitsClock is set from MarkInherited until the first Advance at which the store's clock is known.
+	awaitsClock bool
 }
 
 // SetLayout follows the start of an epoch or an edit.
@@ -150,6 +152,7 @@ func (r *Reading) getPeakAmps() [3]int32 {
 // MarkInherited follows Add for the readings of an assignment. The store's clock is not known
 // yet, so their ages count from the latest of them. fitsCaps says whether the caps hold beside all of them.
 func (s *Readings) MarkInherited(now unit.Instant, fitsCaps bool) {
+	s.awaitsClock = true
 	for circuit := range s.byCircuit {
 		r := &s.byCircuit[circuit]
 		r.isInherited = true
@@ -166,6 +169,19 @@ func (s *Readings) MarkInherited(now unit.Instant, fitsCaps bool) {
 			r.EndsAt = unit.DistantPast
 		}
 	}
+}
+
+// markOutdated completes MarkInherited once the store's clock is known, and reports whether that has changed a state.
+// If the other meter has stopped since too, a reading has been stale for longer than its lag shows.
+func (s *Readings) markOutdated(clock *storeclock.Clock) (hasChanged bool) {
+	s.awaitsClock = false
+	for circuit := range s.byCircuit {
+		r := &s.byCircuit[circuit]
+		if r.Reading != nil && r.isInherited && r.State < Outdated && s.getLag(r) > 0 && clock.GetPassedTime() >= s.getStaleTime(r, clock) {
+			r.State, hasChanged = Outdated, true
+		}
+	}
+	return hasChanged
 }
 
 // Find returns the circuit's latest reading, or nil if it has none or an admin has reset it.
@@ -266,7 +282,7 @@ type Progress struct {
 func (s *Readings) Advance(now unit.Instant, clock *storeclock.Clock, fitsCaps func() bool) Progress {
 	p := Progress{End: unit.DistantFuture, StaleEnd: unit.DistantFuture, StaleHoldEnd: unit.DistantPast}
 	unconfirmedEnd, storeEnd, lastStaleEnd := unit.DistantFuture, unit.DistantFuture, unit.DistantPast
-	s.hasRisen = false
+	s.hasRisen, p.HasChanged = false, s.awaitsClock && clock.IsKnown() && s.markOutdated(clock)
 	for circuit := range s.byCircuit {
 		r := &s.byCircuit[circuit]
 		if r.Reading == nil {

@@ -38,6 +38,8 @@ type Transmission[G Gateway] struct {
 	Path  Path[G]
 	Lane  wire.Lane
 	Frame *chargerpb.Downlink
+	// IsSpare is that of a wire.Delivery.
+	IsSpare bool
 }
 
 // stamp orders the Status messages of one charger.
@@ -132,7 +134,8 @@ func (c *Charger[G]) RemovePath(path Path[G]) (wasInUse bool) {
 // SendFrame returns the transmission of a frame from the reconciler. Its Path does not
 // exist if the charger has none.
 func (c *Charger[G]) SendFrame(lane wire.Lane, frame *chargerpb.Downlink, isRepetition bool) Transmission[G] {
-	path := c.SelectPath()
+	usualPath := c.SelectPath()
+	path := usualPath
 	if isOverdue := isRepetition || c.silentFrameCount >= maxSilentFrameCount; isOverdue && path == c.unanswered.Path {
 		other := c.standby.path
 		if path == other {
@@ -144,9 +147,9 @@ func (c *Charger[G]) SendFrame(lane wire.Lane, frame *chargerpb.Downlink, isRepe
 	}
 	c.silentFrameCount++
 	c.isConnectionPending = c.isConnectionPending || path == c.connection.path
-	c.unanswered = Transmission[G]{path, lane, frame}
+	c.unanswered = Transmission[G]{Path: path, Lane: lane, Frame: frame}
 	c.awaitedEpoch, c.awaitedSequence = max(frame.GetGrant().GetEpoch(), frame.GetFence().GetEpoch()), frame.GetGrant().GetSequence()
-	return c.unanswered
+	return Transmission[G]{path, lane, frame, isRepetition && path != usualPath && usualPath.isUsable()}
 }
 
 // SelectPath returns the path that a new frame takes.

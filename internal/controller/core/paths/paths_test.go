@@ -39,6 +39,16 @@ func TestResendsAlternateAndNewLimitsTakeTheConnection(t *testing.T) {
 	require.Equal(t, connection, sendGrant(c, 4, 10), "a renewal is no resend")
 }
 
+func TestOnlyARepetitionBesideAUsablePathIsSpare(t *testing.T) {
+	c, connection, _ := newCharger()
+	isSpare := func(isRepetition bool) bool {
+		return c.SendFrame(wire.Lane_LANE_CUT, &chargerpb.Downlink{Grant: &chargerpb.Grant{Epoch: 5, Sequence: 1}}, isRepetition).IsSpare
+	}
+	require.Equal(t, []bool{false, true, false, false}, []bool{isSpare(false), isSpare(true), isSpare(true), isSpare(false)})
+	connection.Gateway.isSilent = true
+	require.Equal(t, []bool{false, false}, []bool{isSpare(true), isSpare(true)})
+}
+
 func TestFramesLeaveAConnectionThatDeliversNoStatus(t *testing.T) {
 	c, connection, standby := newCharger()
 	require.Equal(t, []testPath{connection, connection, standby}, []testPath{sendGrant(c, 1, 10), sendGrant(c, 2, 9), sendGrant(c, 3, 8)})

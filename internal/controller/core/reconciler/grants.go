@@ -11,7 +11,7 @@ import (
 func (r *Reconciler) serveDirty(now unit.Instant) {
 	for position, index := range r.dirty.Indexes {
 		if position%MaxPrefetchCount == 0 {
-			r.prefetchChargers(r.dirty.Indexes[position:min(position+MaxPrefetchCount, len(r.dirty.Indexes))])
+			r.prefetchChargers(r.dirty.Indexes[position:min(position+MaxPrefetchCount, len(r.dirty.Indexes))], false)
 		}
 		c := &r.chargers[index]
 		r.updateGoal(now, index)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -83,4 +84,27 @@ func stopsEarlyAfterLateAnswers(t *testing.T, minPauseSeconds int32) bool {
 func TestLateAnswersStartNoMinimumPauseEarly(t *testing.T) {
 	require.False(t, stopsEarlyAfterLateAnswers(t, 0))
 	expectFault(t, stopsEarlyAfterLateAnswers(t, 60), "the pause starts early")
+}
+
+func TestTakeoverAfterAWithdrawalOfStandbyCurrentStartsNoMinimumPause(t *testing.T) {
+	f := newEmptyFixture(t, reconciler.DefaultConfig, 32)
+	f.addCharger("a")
+	f.addCharger("b").MinPauseSeconds = 60
+	f.devices["b"].declaresNothing = true
+	f.takeOver()
+	f.setDemand("a", 16)
+	f.run(5 * time.Second)
+	f.requireLimits(16, 6)
+	f.setDemand("a", 32)
+	f.run(100 * time.Millisecond)
+	require.Zero(t, f.devices["b"].GetLimit().ActiveAmps)
+	f.isOwnerDead = true
+	f.setDemand("b", 32)
+	f.isOwnerDead = false
+	f.takeOver()
+	f.run(10 * time.Second)
+	isPaused := f.devices["b"].GetLimit().ActiveAmps == 0
+	f.run(time.Minute)
+	f.requireLimits(16, 16)
+	expectFault(t, isPaused, "the vehicle waits for its minimum pause")
 }

@@ -365,3 +365,38 @@ func TestCapThatIsSavedWhileTheOwnersClockStandsStillHasNoGap(t *testing.T) {
 		return interval.Gap.GetCause() == wire.CapGap_CAUSE_UNCONFIRMED_LIMITS
 	}), "the history has a gap")
 }
+
+func TestShareThatFirmwareWithoutStepsCannotKeepGoesToAnotherVehicle(t *testing.T) {
+	f := newOfflineFixture(t, 60, 20, 2)
+	f.devices["a"].lacksSteps = true
+	f.putScheduledCap(0, 2*time.Hour)
+	f.plug("a", "b")
+	f.run(time.Minute)
+	fallbacks := f.listFallbacks()
+	require.Zero(t, fallbacks[0])
+	require.Positive(t, fallbacks[1])
+	expectFault(t, fallbacks[1] < 20, "a part of the offline limit stays unused")
+}
+
+// The owner dates each confirmation by its request, so one that has taken longer moves the start earlier on the owner's clock.
+func TestCapThatStartsJustAfterASettleTimeStaysSecuredAfterASlowConfirmation(t *testing.T) {
+	const latency = 50 * time.Millisecond
+	isWithdrawn := false
+	for delay := 5 * time.Second; delay < 5500*time.Millisecond; delay += latency / 2 {
+		f := newSettledFixture(t, 32)
+		f.depot.Chargers[0].SettleSeconds = 5
+		f.putTopology()
+		f.run(time.Second)
+		f.putCap("operator", 0)
+		rule := f.putScheduledCap(0, delay)
+		if f.run(3 * time.Second); !f.getEnforcement(rule).Secured {
+			continue
+		}
+		f.dropsConfirmations = true
+		f.run(2 * latency)
+		f.owner.HandleConfirmation(f.now, f.now.Add(-latency), f.takeClockReading(), 0)
+		f.advance(0)
+		isWithdrawn = isWithdrawn || !f.getEnforcement(rule).Secured
+	}
+	expectFault(t, isWithdrawn, "the cap loses secured")
+}

@@ -103,3 +103,37 @@ func TestLossOfProfilesIsProvenAlthoughATransactionStartsMeanwhile(t *testing.T)
 	f.runStations(5 * time.Second)
 	require.True(t, f.getRecord(0).IsOverdrawing)
 }
+
+func TestOnlyAConnectionThatHasOutlivedARestoreEndsTheDoubtAboutTheProfiles(t *testing.T) {
+	const doubtEpoch = 2
+	for name, test := range map[string]struct {
+		acceptedEpoch, receivedDoubtEpoch uint64
+		keepsDoubt                        bool
+	}{
+		"grant from before the restore": {doubtEpoch - 1, 0, true},
+		"doubt of an earlier restore":   {0, doubtEpoch - 1, true},
+		"grant of a predecessor":        {doubtEpoch, 0, false},
+		"handover of a predecessor":     {0, doubtEpoch, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			deviceState := &chargerpb.OcppDeviceState{Handover: &chargerpb.OcppHandover{IsGuardUnconfirmed: true, MayLackLease: true, ProfileDoubtEpoch: doubtEpoch}}
+			encoded, err := deviceState.MarshalVT()
+			require.NoError(t, err)
+			f := newOCPPFixture(t, &wire.ChargerRecord{OcppDeviceState: encoded}, &chargerpb.OcppStatus{})
+			f.dropsWrites = false
+			f.takeOver()
+			d := f.devices["a"]
+			f.owner.HandleStatus(f.now, d.handle, d.route, &chargerpb.Status{BootId: 1, Clock: startTime.UnixMicro(), Epoch: test.acceptedEpoch, Ocpp: &chargerpb.OcppStatus{
+				ReadingCount: 1, Anchor: startTime.Unix(), StorageRequest: 1,
+				Handover: &chargerpb.OcppHandover{HasBacklog: true, ProfileDoubtEpoch: test.receivedDoubtEpoch},
+			}})
+			f.run(3 * slacklessConfig.Delivery.AcknowledgementTimeout)
+			stored := &chargerpb.OcppDeviceState{}
+			require.NoError(t, stored.UnmarshalVT(f.getRecord(0).OcppDeviceState))
+			require.True(t, stored.Handover.HasBacklog)
+			require.Equal(t, test.keepsDoubt, stored.Handover.MayLackLease)
+			require.Equal(t, test.keepsDoubt, stored.Handover.IsGuardUnconfirmed)
+			require.Equal(t, test.keepsDoubt, f.getLatestGrant("a").Ocpp.StorageReceipt == 0)
+		})
+	}
+}

@@ -34,9 +34,9 @@ type offlineShares struct {
 	room      layout.Counters
 }
 
-// newOfflineShares returns nil for a depot without an offline limit, and at a site.
+// newOfflineShares returns nil for a depot without an offline limit, at a site, and in a takeover.
 func (r *Reconciler) newOfflineShares(previous *offlineShares) *offlineShares {
-	if r.layout.OfflineLimits == nil || r.authority.IsSite() {
+	if r.layout.OfflineLimits == nil || r.authority.HasOpenDelegation() {
 		return nil
 	}
 	count := len(r.layout.Chargers)
@@ -178,6 +178,31 @@ func (r *Reconciler) setCapacity(level *offline.Level, caps []unit.Amps, getExcl
 	}
 }
 
+// listFallbackLimits returns the offline limits, and the rating of each circuit with max_overload_seconds if that is lower.
+// The worst-case shares on such a circuit include its overload, which no fallback may use (S17).
+func (r *Reconciler) listFallbackLimits() layout.Counters {
+	if !r.layout.HasLeaseOverload {
+		return r.layout.OfflineLimits
+	}
+	limits := slices.Clone(r.layout.OfflineLimits)
+	for counter, amps := range limits {
+		if circuit := &r.layout.Circuits[r.layout.GetCircuit(int32(counter))]; circuit.WorstCaseRatingAmps > circuit.RatingAmps {
+			limits[counter] = min(amps, circuit.RatingAmps)
+		}
+	}
+	return limits
+}
+
+// getReservedFallback returns what a charger that is excluded from the division keeps, or may get by its configured fallback.
+// One that is below no offline limit can still share a rating of listFallbackLimits.
+func (r *Reconciler) getReservedFallback(index int) unit.Amps {
+	amps, config, progress := r.ledger.GetAccount(index).GetOfflineExposure(), &r.layout.Chargers[index], r.chargers[index].progress
+	if config.HasDynamicFallback || config.Draining {
+		return amps
+	}
+	return max(amps, progress.Authority.RoundToMinimum(min(config.FallbackAmps, progress.GrantedAmps)))
+}
+
 // listLevels returns the present level and those of the starts that are not near. It forgets the others.
 func (r *Reconciler) listLevels() []*offline.Level {
 	s := r.offline
@@ -200,7 +225,7 @@ func (r *Reconciler) divideOfflineLimits(now unit.Instant) {
 	}
 	s.dividedAt = now
 	r.describeMembers(s.baseAmps)
-	r.setCapacity(s.present, r.layout.OfflineLimits, func(index int) unit.Amps { return r.ledger.GetAccount(index).GetOfflineExposure() })
+	r.setCapacity(s.present, r.listFallbackLimits(), r.getReservedFallback)
 	room := r.computeStandbyRoom(&r.policy.Limits, s.baseAmps)
 	for index := range r.chargers {
 		// A raise must not wait for a cut, because it would hold back an arrival behind it.

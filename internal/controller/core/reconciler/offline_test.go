@@ -219,3 +219,26 @@ func TestStatusDatesAnOutageAcrossATakeover(t *testing.T) {
 	f.run(10 * time.Second)
 	assert.InDelta(t, int64(lossTime), f.owner.Summarize(f.now).Offline.SinceUnixMicros, 1e5)
 }
+
+// With max_overload_seconds the worst-case shares exceed the rating, so only the division keeps room for a configured fallback.
+func TestOfflineLimitLeavesRoomForAConfiguredFallbackUnderALeaseOverload(t *testing.T) {
+	f := newEmptyFixture(t, reconciler.DefaultConfig, 40)
+	root := f.depot.Circuits[0]
+	root.MaxBaseLoadAmps, root.MaxOverloadPercent, root.MaxOverloadSeconds = 24, new(int32(60)), 80
+	f.depot.Circuits = append(f.depot.Circuits, &wire.Circuit{Id: "branch", Parent: root.Id, RatingAmps: 40, OfflineAmps: new(int32(40))})
+	dynamic := f.addCharger("a")
+	dynamic.Circuit, dynamic.FallbackAmps = "branch", 0
+	f.addCharger("b").FallbackAmps = 6
+	f.depot.MarkDynamicFallbacks()
+	f.takeOver()
+	f.saveReading("main", 0, 0, 0)
+	f.devices["b"].demand.MinAmps = 10
+	f.plug("a", "b")
+	f.run(raiseTime)
+	require.Equal(t, []int32{16, 0}, f.listFallbacks(), "a fallback below the vehicle's minimum is useless")
+
+	f.devices["b"].demand.MinAmps = 0
+	f.plug("b")
+	f.run(raiseTime)
+	require.Equal(t, []int32{10, 6}, f.listFallbacks())
+}

@@ -197,7 +197,9 @@ func (r *Reconciler) HandleUpdate(now unit.Instant, update *wire.DepotUpdate, wi
 		return
 	}
 	defer r.recoverFailure()
-	r.restoreStoredRules()
+	if !r.keepsOfflineCaps(update) {
+		r.restoreStoredRules()
+	}
 	r.checkBeforeUpdate(now, update, wide)
 	r.handleClockReading(update.Clock)
 	if update.Assignment != nil {

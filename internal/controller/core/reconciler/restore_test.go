@@ -313,3 +313,36 @@ func TestPassedStepMovesNoLaterStopForwardBeforeTheConfirmation(t *testing.T) {
 	}
 	require.Equal(t, []int32{20, 0}, stepAmps)
 }
+
+func TestSecuredCapHoldsThroughARestoreBesideACutOffCharger(t *testing.T) {
+	for _, listsSteps := range []bool{true, false} {
+		for _, isConfirmed := range []bool{false, true} {
+			for _, lead := range []time.Duration{time.Second, 10 * time.Second} {
+				for _, connectedDuration := range []time.Duration{100 * time.Millisecond, 400 * time.Millisecond, 5 * time.Second} {
+					f := newFixture(t, reconciler.DefaultConfig, 64, "a", "b")
+					f.devices["b"].changeStatus = func(status *chargerpb.Status) {
+						if !listsSteps {
+							status.ListsSteps, status.Steps = false, nil
+						}
+					}
+					f.setDemand("b", 0)
+					f.scheduleCap("window", 30, 20*time.Second)
+					f.run(time.Second)
+					f.devices["a"].dropsUplink, f.devices["a"].dropsDownlink = true, true
+					f.setDemand("b", 32)
+					f.run(19*time.Second - lead)
+					f.requireLimits(32, 32)
+
+					f.restore()
+					if isConfirmed {
+						f.saveWrite(&wire.Write{Change: &wire.Write_ConfirmRecovery{ConfirmRecovery: true}})
+					}
+					f.run(min(connectedDuration, lead))
+					f.devices["b"].dropsUplink, f.devices["b"].dropsDownlink = true, true
+					f.run(lead - min(connectedDuration, lead) + 100*time.Millisecond)
+					require.LessOrEqual(t, f.loadAmps["main"], int32(30), "listsSteps %v, isConfirmed %v, lead %v, connected for %v", listsSteps, isConfirmed, lead, connectedDuration)
+				}
+			}
+		}
+	}
+}

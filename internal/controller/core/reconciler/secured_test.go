@@ -38,13 +38,11 @@ func TestCapStaysSecuredDuringAStallAfterARevertedClockJump(t *testing.T) {
 	}
 	require.True(t, f.getEnforcement(rule).Secured)
 
-	isWithdrawn := false
-	for range 35 {
+	for second := range 35 {
 		f.stallDuration += time.Second
 		f.advance(0)
-		isWithdrawn = isWithdrawn || !f.getEnforcement(rule).Secured
+		require.True(t, f.getEnforcement(rule).Secured, "second %d", second)
 	}
-	expectFault(t, isWithdrawn, "the cap is no longer secured")
 }
 
 func TestSampleFromBeforeAResetWithdrawsNoSecuredCap(t *testing.T) {
@@ -68,4 +66,18 @@ func TestSampleFromBeforeAResetWithdrawsNoSecuredCap(t *testing.T) {
 	f.run(10 * time.Second)
 	require.True(t, f.getEnforcement(rule).Secured, "after a later sample")
 	expectFault(t, isWithdrawn, "the cap is no longer secured")
+}
+
+func TestCapStaysSecuredByTheEndOfALeaseDuringAStall(t *testing.T) {
+	f := newSettledFixture(t, 32)
+	rule := f.putScheduledCap(10, 80*time.Second)
+	f.run(2 * time.Second)
+	f.setCutOff("a", true)
+	f.storeClockError = 3 * time.Second // The steps are late now, but not the end of the lease.
+	f.run(2 * time.Second)
+	for second := range 70 {
+		require.True(t, f.getEnforcement(rule).Secured, "second %d", second)
+		f.stallDuration += time.Second
+		f.advance(0)
+	}
 }

@@ -54,6 +54,7 @@ func (r *Reconciler) advanceSite(now unit.Instant) {
 	if s.isStoreLost != (age >= OfflineDelay) {
 		s.isStoreLost, r.needsAllocation = !s.isStoreLost, r.needsAllocation || len(r.totals.budgetIDs) > 0
 	}
+	r.authority.SetStoreLost(s.isStoreLost)
 	// A lease from an unconfirmed anchor was fitted beside the others as they were, so those may rise only once it is confirmed.
 	s.isOffline = isBinding && (s.isStoreLost || s.isOffline && r.clock.GetAnchorCutoff() > confirmedAt)
 	r.shared.NeedsConfirmation = r.shared.NeedsConfirmation || s.isOffline && !s.isStoreLost
@@ -73,7 +74,7 @@ func (r *Reconciler) switchOfflineCaps() {
 	var caps []*wire.Rule
 	s.offlineRuleIDs = nil
 	for circuit, config := range r.layout.Circuits {
-		if amps := r.layout.GetHighestPhase(r.layout.OfflineLimits, circuit); deletedIDs == nil && amps < config.RatingAmps {
+		if amps := r.layout.GetHighestPhase(r.layout.OfflineLimits, circuit); deletedIDs == nil && amps < config.WorstCaseRatingAmps {
 			id := offlineRulePrefix + config.ID
 			caps = append(caps, &wire.Rule{Id: id, Tier: string(rules.TierOperator), Scope: &wire.Scope{Depot: r.depotID, Circuit: config.ID}, MaxAmps: new(int32(amps))})
 			s.offlineRuleIDs = append(s.offlineRuleIDs, id)

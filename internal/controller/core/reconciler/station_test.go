@@ -525,3 +525,24 @@ func TestDelayedSampleFromBeforeAPredecessorsCutIsNoOverdraw(t *testing.T) {
 	f.runStations(time.Second)
 	require.False(t, f.getRecord(0).IsOverdrawing)
 }
+
+func TestStationThatHasMissedAGrantGetsCurrentSoonAfterAnOutagePastItsLease(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a")
+	f.putTopology()
+	f.runStations(time.Minute)
+	accepted := f.getLatestGrant("a")
+	require.EqualValues(t, 64, accepted.LimitAmps)
+	f.putCap("operator", 40)
+	f.run(10 * time.Minute)
+
+	// The next connection has not had the cut, and so reports none until it gets a new grant.
+	missed := f.getLatestGrant("a")
+	f.devices["a"].changeStatus = func(status *chargerpb.Status) {
+		if status.BootId = 2; status.Sequence <= missed.Sequence {
+			status.Epoch, status.Sequence, status.LimitAmps = 0, 0, 0
+		}
+	}
+	f.runStations(70 * time.Second)
+	require.EqualValues(t, 2, f.getLatestGrant("a").BootId)
+	require.EqualValues(t, 40, f.getLatestGrant("a").LimitAmps)
+}

@@ -104,6 +104,8 @@ func (r *Reconciler) keepSilentVehicles(p *allocation.Planner, limits *policy.Li
 func (r *Reconciler) findGrantableLimits(p *allocation.Planner, allowed *policy.Limits) (grantable, frozen *policy.Limits) {
 	a := r.authority
 	grantable = allowed
+	// likely adds the slack of the ceilings that silent chargers have inherited, which they most likely do not draw.
+	likely := allowed
 	var frozenCounters, loweredCounters []int32
 	// After a restore, an allocation without the chargers that have yet to answer may pause a vehicle that the full one keeps.
 	awaitsAnswers := a.IsUnconfirmed() && layout.ContainsIndex(len(r.loads), func(index int) bool {
@@ -118,12 +120,20 @@ func (r *Reconciler) findGrantableLimits(p *allocation.Planner, allowed *policy.
 		if unreleasedAmps > 0 && grantable == allowed {
 			grantable = grantable.Clone()
 		}
+		slackAmps := r.getInheritedSlack(index)
+		if slackAmps > 0 && likely == allowed {
+			likely = likely.Clone()
+		}
 		for _, counter := range r.layout.Chargers[index].Counters {
 			if a.NeedsCuts(counter, allowed.Caps[counter]) {
 				continue
 			}
 			if unreleasedAmps > 0 {
 				grantable.Caps[counter] -= unreleasedAmps
+				loweredCounters = append(loweredCounters, counter)
+			}
+			if slackAmps > 0 {
+				likely.Caps[counter] += slackAmps
 				loweredCounters = append(loweredCounters, counter)
 			}
 			if r.ledger.GetReserved(counter) > allowed.Caps[counter] {
@@ -133,7 +143,7 @@ func (r *Reconciler) findGrantableLimits(p *allocation.Planner, allowed *policy.
 	}
 	// Current that is reserved but no longer drawn must not let a floor or an arrival displace a running vehicle.
 	// A stop on a counter that is frozen anyway does not happen, and must not freeze the others.
-	if len(loweredCounters) > 0 && p.StopsFurtherVehicle(r.freezeCounters(allowed, frozenCounters), r.freezeCounters(grantable, frozenCounters), r.loads) {
+	if len(loweredCounters) > 0 && p.StopsFurtherVehicle(r.freezeCounters(likely, frozenCounters), r.freezeCounters(grantable, frozenCounters), r.loads) {
 		frozenCounters = append(frozenCounters, loweredCounters...)
 	}
 	if len(frozenCounters) == 0 && !a.IsUnconfirmed() {
@@ -148,6 +158,14 @@ func (r *Reconciler) findGrantableLimits(p *allocation.Planner, allowed *policy.
 		}
 	}
 	return grantable, frozen
+}
+
+// getInheritedSlack returns by how much a silent charger's stored ceiling exceeds its stored target, while it counts at that ceiling.
+func (r *Reconciler) getInheritedSlack(index int) unit.Amps {
+	if l := &r.loads[index]; l.Condition == allocation.Silent && r.ledger.GetAccount(index).IsEstimate() && !r.authority.IsUnconfirmed() {
+		return max(l.FixedAmps-r.chargers[index].progress.GrantedAmps, 0)
+	}
+	return 0
 }
 
 // freezeCounters returns a copy of limits in which counters, which may repeat, are frozen.
@@ -176,7 +194,7 @@ func (r *Reconciler) appendLoads(loads []allocation.Load) []allocation.Load {
 		c, account := &r.chargers[index], r.ledger.GetAccount(index)
 		l := allocation.Load{Condition: c.condition, ExposureAmps: account.GetSteppedExposure(), IsRunning: r.isRunning(index), LacksHeadroom: c.lacksHeadroom}
 		if l.NeedsCuts = slices.ContainsFunc(r.layout.Chargers[index].Counters, needsCuts); l.NeedsCuts {
-			l.IsUnderPendingSafetyCap = c.progress.Authority.IsUnderPendingSafetyCap()
+			l.IsUnderPendingSafetyCap = c.progress.Authority.IsUnderPendingSafetyCap() && !r.isWithinLeaseOverload(index)
 		}
 		if r.meters.horizon != nil || c.condition == allocation.Silent {
 			l.WorstCaseAmps = r.getWorstCaseExposure(index)
@@ -197,6 +215,14 @@ func (r *Reconciler) appendLoads(loads []allocation.Load) []allocation.Load {
 		loads = append(loads, l)
 	}
 	return loads
+}
+
+// isWithinLeaseOverload reports whether the circuits above the charger exceed only ratings, and by no more than
+// their max_overload_seconds allows. A slow charger's cut is in time then, so no vehicle is paused for it.
+func (r *Reconciler) isWithinLeaseOverload(index int) bool {
+	return r.layout.HasLeaseOverload && !slices.ContainsFunc(r.layout.Chargers[index].Counters, func(counter int32) bool {
+		return r.ledger.GetBound(counter) > max(r.policy.WorstCaseCaps[counter], r.policy.SafetyCaps[counter])
+	})
 }
 
 func (r *Reconciler) getWorstCaseExposure(index int) unit.Amps {

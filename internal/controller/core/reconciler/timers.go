@@ -20,12 +20,16 @@ const (
 func (r *Reconciler) scanTimers(now unit.Instant) {
 	r.scanAt = now.Add(scanPeriod)
 	r.isCongestionKnown = false
+	prefetchedCount := 0
 	for index, deadline := range r.deadlines {
 		if deadline > r.scanAt {
 			continue
 		}
 		c := &r.chargers[index]
 		if now >= deadline {
+			if index >= prefetchedCount {
+				prefetchedCount = r.prefetchDueChargers(now, index)
+			}
 			if c.machine.Advance(now) {
 				r.dirty.Add(index)
 			}

@@ -60,8 +60,12 @@ func (t *totals) addBudgets(update *wire.DepotUpdate) (hasBudget bool) {
 func (r *Reconciler) reportBudgets(now unit.Instant, hasRisen bool) {
 	t := &r.totals
 	// Without the store's clock, a new owner would count a silent charger as if none of its steps had passed.
-	// A site's own phases are not the store's.
-	if len(t.budgetIDs) == 0 || r.layout.Root == layout.NoCircuit || !r.clock.IsKnown() || r.site.phases != nil {
+	if len(t.budgetIDs) == 0 || r.layout.Root == layout.NoCircuit || !r.clock.IsKnown() {
+		return
+	}
+	// A site's own phases are not the store's, so it cannot report. A write may yet tell the store of a load that its last report lacks (D9).
+	if r.site.phases != nil {
+		r.setBudgetReport(withdrawalReport)
 		return
 	}
 	hasJumped := r.clock.GetJumpSum() != t.reportedJumpSum
@@ -87,10 +91,22 @@ func (r *Reconciler) reportBudgets(now unit.Instant, hasRisen bool) {
 			latest.Usages = append(latest.Usages, usage)
 		}
 	}
+	if r.withholdsBudgetReport(latest) {
+		if !r.readings.IsEmpty() { // The base load may have risen since the last report.
+			r.setBudgetReport(withdrawalReport)
+		}
+		return
+	}
 	if t.reportedJumpSum = r.clock.GetJumpSum(); r.authority.TakeVoidedBounds() || hasJumped {
 		r.recordExceededTotals(latest)
 	}
-	if !t.report.EqualVT(latest) {
+	r.setBudgetReport(latest)
+}
+
+var withdrawalReport = &wire.BudgetReport{IsWithdrawal: true}
+
+func (r *Reconciler) setBudgetReport(latest *wire.BudgetReport) {
+	if t := &r.totals; !t.report.EqualVT(latest) {
 		t.report = latest
 		r.history.SetBudgetReport(latest)
 		r.authority.RequestWrite()

@@ -65,9 +65,9 @@ func (v *View) MeasureCap(counter int32, capAmps unit.Amps, p Period) ledger.Exc
 		constraint.From.IsAfterReadings = true
 		switch {
 		case p.isForHistory && isStale: // The reading may have ended before a recent cut.
-			constraint.LaterBound = new(v.Ledger.GetPeakBound(counter, p.since))
+			constraint.PeakSince = new(p.since)
 		case p.isForHistory:
-			constraint.LaterBound = new(v.Ledger.GetBound(counter))
+			constraint.PeakSince = new(unit.DistantFuture)
 		}
 		if later := v.Ledger.ComputeExcess(constraint); isStale || later.ChargerAmps > 0 {
 			excess = getHigherExcess(excess, later)

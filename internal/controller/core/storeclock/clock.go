@@ -27,6 +27,8 @@ type Clock struct {
 	jumpSumMicros, firstJumpSumMicros, backSumMicros int64
 	// stallSum is at least the time that the owner's clock has not counted.
 	stallSum time.Duration
+	// preStalls has the confirmations that a stall has followed, oldest first. A copy of the clock shares it, so no element changes.
+	preStalls []preStall
 	// These two are unit.DistantPast except at a site; see site.go.
 	localAt, ownAnchorsUntil unit.Instant
 }
@@ -153,7 +155,10 @@ func (c *Clock) HandleConfirmation(now, startedAt unit.Instant, reading *wire.Cl
 	c.HandleReading(reading)
 	// A message may hold a confirmation together with the updates that follow it.
 	storeTime := c.ConvertDate(reading.GetUnixMicros(), reading.GetBackSumMicros()) + unit.StoreTime(c.jumpSumMicros-reading.GetJumpSumMicros())
-	c.stallSum += c.measureStall(startedAt, now, storeTime)
+	if stall := c.measureStall(startedAt, now, storeTime); stall > 0 {
+		c.stallSum += stall
+		c.recordPreStall()
+	}
 	c.confirmedAt, c.storeTime, c.receivedAt = startedAt, storeTime, now
 }
 

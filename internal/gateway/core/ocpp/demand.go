@@ -28,7 +28,7 @@ type outlet struct {
 // listOutlets returns them by id, from the whole station at 0 to the highest that any message has named.
 func (s *Session) listOutlets() []*outlet {
 	for id := int32(len(s.outlets)); id <= s.station.GetHighestID(); id++ {
-		s.outlets = append(s.outlets, &outlet{Connector: s.station.GetConnector(id)})
+		s.outlets = s.outletStorage.Append(s.outlets, outlet{Connector: s.station.GetConnector(id)})
 	}
 	return s.outlets
 }
@@ -77,15 +77,17 @@ func (s *Session) fillDemand(status *chargerpb.Status) {
 			extension.Demand = connector.DemandMaximum
 		}
 	}
+	polled := s.occupancy.latest
+	// An assumed vehicle must displace none that certainly exists.
+	isAssumed := s.backlog.hidesVehicles && polled != occupancyOccupied && extension.Demand <= connector.DemandNone && s.countTransactions() == 0
 	// In OCPP 2.0.1 only a transaction's event, which waits in the queue, would show that a vehicle resumes.
 	if s.backlog.hidesVehicles || s.backlog.isBlocked() && s.config.Version == codec.Version201 && extension.Demand == connector.DemandMinimum {
-		// The allocator pauses the vehicles with the most energy first. An assumed vehicle gets the
-		// energy of the previous one, because with 0 Wh it would displace vehicles that certainly exist.
+		// The allocator pauses the vehicles with the most energy first, and this may still be the previous one.
 		extension.Demand, energy.SessionWh = connector.DemandMaximum, cmp.Or(energy.SessionWh, energy.PreviousWh)
 	}
 	extension.IsCharging, extension.IsEnergyPartial = s.isCharging(), energy.IsPartial
 	extension.ConnectorCount, status.SessionEnergyWh = s.getConnectorCount(), int64(min(energy.SessionWh, math.MaxInt32))
-	extension.IsDemandDoubtful = !s.backlog.exists() && s.station.Count((*connector.Connector).IsDemandDoubtful) > 0 &&
+	extension.IsDemandDoubtful = isAssumed || !s.backlog.exists() && s.station.Count((*connector.Connector).IsDemandDoubtful) > 0 &&
 		s.station.Count(func(c *connector.Connector) bool {
 			return c.GetDemand() > connector.DemandNone && !c.IsDemandDoubtful() || c.AwaitsResume()
 		}) == 0
@@ -94,6 +96,12 @@ func (s *Session) fillDemand(status *chargerpb.Status) {
 	isComplete := s.grants.encoding != nil && s.countReportedOutlets() >= s.grants.encoding.ConnectorCount && !hasUnreportedVehicle
 	if extension.Demand != connector.DemandMaximum && !isComplete {
 		extension.Demand = connector.DemandUnknown
+	}
+	switch {
+	case polled == occupancyVacant:
+		extension.Demand, extension.IsDemandDoubtful = connector.DemandNone, false
+	case polled == occupancyUnread && s.isPollingOccupancy(): // The owner keeps the previous demand until the first answer.
+		extension.Demand, extension.IsDemandDoubtful = connector.DemandUnknown, false
 	}
 	extension.IsSuspended = isComplete && s.station.Count(func(c *connector.Connector) bool {
 		return c.State != connector.StateSuspendedByStation && c.GetDemand() == connector.DemandMaximum

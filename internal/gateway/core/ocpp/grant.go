@@ -36,6 +36,8 @@ type grantState struct {
 	guardMarkedAt       time.Time
 	// mayLackLease is that of the handover. One of the others is set once the charger has been asked for that level.
 	mayLackLease, hasTemporaryGuardLevel, lacksTemporaryGuardLevel bool
+	// profileDoubtEpoch is that of the handover.
+	profileDoubtEpoch uint64
 	// mayHoldTemporaryGuard is set until there is evidence against one. isClearingTemporaryGuard is set while its clear is queued or unanswered.
 	mayHoldTemporaryGuard, isClearingTemporaryGuard bool
 	// temporaryGuardRetryAt is zero unless that clear has failed.

@@ -23,6 +23,7 @@ func (s *Session) buildHandover(now time.Time) *chargerpb.OcppHandover {
 		MayBePaused: g.mayBePaused, GuardFailure: g.guardFailure, IsGuardUnconfirmed: g.isGuardUnconfirmed, MayLackLease: g.mayLackLease, NeedsResumeIdTag: s.needsResumeIDTag,
 		MayHaveStopped: s.admission.refusesTransactions || s.station.MayHaveStopped && isIncomplete, MayHaveDisabled: s.mayHaveDisabled,
 		Sessions: s.sessions.BuildHandover(), AppliesOnlyLevelZero: s.adaptation.appliesOnlyLevelZero, ClearedPurpose: s.adaptation.clearedPurpose,
+		ReportsOccupancy: s.occupancy.isProven, ProfileDoubtEpoch: g.profileDoubtEpoch,
 	}
 	if !g.pauses.Start.IsZero() {
 		handover.PauseStart = g.pauses.Start.Unix()
@@ -44,8 +45,10 @@ func (s *Session) applyHandover(now time.Time, handover *chargerpb.OcppHandover)
 	g := &s.grants
 	g.guardFailure, g.isGuardUnconfirmed = handover.GetGuardFailure(), handover.GetIsGuardUnconfirmed()
 	s.adaptation.appliesOnlyLevelZero, s.adaptation.clearedPurpose = handover.GetAppliesOnlyLevelZero(), handover.GetClearedPurpose()
+	s.occupancy.isProven = handover.GetReportsOccupancy()
 	// The guard allows no current, so a reading with some shows another profile.
 	g.mayLackLease = handover.GetMayLackLease() && !s.clock.schedule.allowsCurrent()
+	g.profileDoubtEpoch = handover.GetProfileDoubtEpoch()
 	// By a clock before its start, the temporary guard is not in force.
 	g.mayHoldTemporaryGuard = !s.clock.schedule.allowsCurrent() || s.clock.schedule.start.Before(profile.GuardStart)
 	if handover.GetPauseStart() != 0 {

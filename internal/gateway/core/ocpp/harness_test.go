@@ -30,7 +30,7 @@ type harness struct {
 	encoding *chargerpb.OcppEncoding
 	sequence uint64
 	// These are the owner's part.
-	lacksOwner, lacksStore, refusesTransactions, repeatsSetup bool
+	lacksOwner, lacksStore, refusesTransactions, repeatsSetup, isDelegated bool
 	// storedHandover is the latest for which the session has had a receipt.
 	storedHandover *chargerpb.OcppHandover
 	handover       *chargerpb.OcppHandover
@@ -68,6 +68,7 @@ func newHarness(t *testing.T, version codec.Version, changes ...func(*harness, *
 		config:      ocpp.Config{Version: version, ConnectionID: connectionID},
 		encoding:    &chargerpb.OcppEncoding{Divisor: 1, ConnectorCount: 1, ReadingPeriodSeconds: 10, PhaseCount: 1, Voltage: 230},
 	}
+	h.store.ReadClock = func() time.Time { return h.now }
 	config := ocppcharger.Config{Version: version, HardwareMaxAmps: 32, ConnectorCount: 1, ReplyTimeout: time.Minute, FirmwareVersion: "1.0"}
 	for _, change := range changes {
 		change(h, &config)
@@ -182,7 +183,7 @@ func (h *harness) newGrant(limitAmps, fallbackAmps int32) *chargerpb.Grant {
 		ExpiresAt: time.Unix(anchor+27, 0).UnixMicro(),
 		Ocpp: &chargerpb.OcppGrant{
 			Encoding: h.encoding, Anchor: anchor, IsSetup: isSetup, RequiresGuard: !isSetup, Handover: h.handover, RefusesTransactions: h.refusesTransactions,
-			ResumeIdTag: h.resumeIDTag,
+			ResumeIdTag: h.resumeIDTag, IsDelegated: h.isDelegated,
 		},
 	}
 }

@@ -166,6 +166,30 @@ func TestQueuedDepartureSeparatesSessionsWithOneTag(t *testing.T) {
 	})
 }
 
+// The status of the departure is answered before the store has it, so the charger does not repeat it.
+func TestLostDepartureSeparatesSessionsWithOneTag(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
+		for startDelay, expectedWh := range map[time.Duration]int64{2 * time.Second: 0, time.Hour: 10_000} {
+			h := newReportingHarness(t, version)
+			transaction := h.startTransaction(h.now, "SHARED", 0)
+			h.sendStatus("Charging", "Occupied")
+			h.skipTime(5 * time.Second)
+			transaction.end(h.now, "Local", 10_000)
+			stored := h.storedHandover
+			h.sendStatus("Available", "Available")
+
+			h.connect()
+			h.handover = stored
+			h.sendStatus("Preparing", "Occupied")
+			h.sendGrant(20, 20)
+			// A later start is that of a vehicle which has stayed, since a new one would not have waited.
+			h.skipTime(startDelay)
+			h.startTransaction(h.now, "SHARED", 10_000)
+			assert.Equal(t, expectedWh, h.getConnector().Session.EnergyWh, "after %v", startDelay)
+		}
+	})
+}
+
 func TestSessionOutlastsATransactionThatAPauseHasEnded(t *testing.T) {
 	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		h := newHarness(t, version, withQuirks(ocppcharger.EndsAtZero))

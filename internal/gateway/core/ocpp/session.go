@@ -20,6 +20,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/connector"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/csms"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/inline"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/metering"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/sessionlog"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/timer"
@@ -86,6 +87,7 @@ type Session struct {
 	admission admissionState
 	retries   retryState
 	backlog   backlogState
+	occupancy occupancyState
 	upstream  upstreamState
 	storage   storageState
 
@@ -97,7 +99,8 @@ type Session struct {
 	meters   *metering.Station
 	sessions *sessionlog.Log
 	// outlets may lack the newest of the station's connectors, so it is read through listOutlets.
-	outlets []*outlet
+	outlets       []*outlet
+	outletStorage inline.Storage[outlet]
 	// held is nil unless a transaction message waits for the store.
 	held *heldCall
 	// proxy is nil without a CSMS.
@@ -202,6 +205,7 @@ func (s *Session) Step(now time.Time) Output {
 		s.stepProxy(now)
 		s.stepBacklog(now)
 		s.stepStation(now)
+		s.stepOccupancy(now)
 		s.releaseReplies(now)
 		s.stepSkippedDefaults(now)
 		s.stepTransactions(now)

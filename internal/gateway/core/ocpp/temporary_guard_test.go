@@ -111,7 +111,7 @@ func newTwoLevelHarness(t *testing.T) *harness {
 }
 
 func (h *harness) reconnectAfterRestore(guardFailure string) {
-	h.handover = &chargerpb.OcppHandover{IsGuardUnconfirmed: true, MayLackLease: true, GuardFailure: guardFailure}
+	h.handover = &chargerpb.OcppHandover{IsGuardUnconfirmed: true, MayLackLease: true, GuardFailure: guardFailure, ProfileDoubtEpoch: 1}
 	h.connect()
 	h.sendGrant(0, 0)
 }
@@ -142,6 +142,7 @@ func TestFailedLeaseWritesAroundRestoresLeaveTheGuardAtAModelWithTwoStackLevels(
 	h.sendGrant(20, 6)
 	h.requireLimit(20)
 	require.False(t, h.handover.IsGuardUnconfirmed || h.handover.MayLackLease)
+	require.EqualValues(t, 1, h.handover.ProfileDoubtEpoch)
 	h.requireGuard()
 }
 

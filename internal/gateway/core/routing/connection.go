@@ -63,7 +63,9 @@ type connection struct {
 	refillAt time.Duration
 	// reachability has been the state of the charger's owner since reachabilitySince.
 	reachability      reachability
-	reachabilitySince time.Duration
+	reachabilitySince moment
+	// awaitedAt is when KeepStrayChargers last named the charger.
+	awaitedAt time.Duration
 }
 
 // Connect adds a connection whose certificate names chargerID and deviceID.

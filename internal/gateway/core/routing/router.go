@@ -46,6 +46,8 @@ const (
 	DrainIntervalPerConnection = 500 * time.Microsecond
 	MinDrainDuration           = 1500 * time.Millisecond
 	MaxDrainDuration           = 15 * time.Second
+	// OverloadDelay is how long frames must have been waiting before spare ones are dropped.
+	OverloadDelay = time.Second
 	// SweepInterval is the time in which Tick checks every connection once.
 	SweepInterval = 500 * time.Millisecond
 )
@@ -73,6 +75,10 @@ type Router struct {
 	// outrankedClaims has the other claims that list a charger. An owner that misses the edits
 	// which take a charger to another depot and back sends no new claim, so its old one must apply again.
 	outrankedClaims map[string][]*listing
+
+	isOfSite bool
+	// strayChargerIDs is the next result of TakeStrayChargers.
+	strayChargerIDs map[string]bool
 
 	isolation isolation
 	// trialIntervals has, by device id, the least time for which a charger is kept once it has
@@ -112,7 +118,7 @@ type Counters struct {
 	// SupersededDeliveries were replaced by a newer delivery while queued.
 	SupersededDeliveries uint64
 	// DroppedDeliveries addressed a connection that was closed or attached to
-	// another stream.
+	// another stream, or were spare during an overload.
 	DroppedDeliveries uint64
 	// SupersededStatuses were not relayed because a newer Status had arrived.
 	SupersededStatuses uint64
@@ -122,6 +128,7 @@ type Counters struct {
 // New returns a Router without connections, streams or directory, at time 0.
 func New() *Router {
 	return &Router{
+		strayChargerIDs:      make(map[string]bool),
 		trialIntervals:       make(map[string]time.Duration),
 		claimsByDepot:        make(map[string]*listing),
 		claimsByCharger:      make(map[string]*listing),
@@ -146,7 +153,7 @@ func (r *Router) GetStandbyCount() int {
 	return r.standbyCount
 }
 
-// GetQueuedFrameCount returns the number of frames that PopFrame would return.
+// GetQueuedFrameCount includes the frames that LimitFrames holds back.
 func (r *Router) GetQueuedFrameCount() int {
 	return r.frames.Len()
 }

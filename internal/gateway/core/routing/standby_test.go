@@ -126,3 +126,62 @@ func TestAnswersToProbesGetHalfOfABackloggedOutput(t *testing.T) {
 	require.Equal(t, []string{"101 true", "1 true", "102 false", "2 true", "3 true"}, actual)
 	require.Equal(t, backlogLength-3, h.GetQueuedFrameCount())
 }
+
+func TestOnlySafetyCutsExceedTheFrameLimit(t *testing.T) {
+	h := newHarness(t)
+	stream := h.openStream()
+	h.sendClaim(stream, "north", 5, "a", "b", "c", "d")
+	for _, chargerID := range []string{"a", "b", "c", "d"} {
+		h.sendGrant(stream, h.connectCharger(chargerID), wire.Lane_LANE_CUT, 1)
+	}
+	h.LimitFrames(1)
+	h.requireFrames("1: grant 1")
+	require.Zero(t, h.GetDueFrameCount())
+
+	h.sendGrant(stream, 3, wire.Lane_LANE_CUT, 2)
+	h.sendGrant(stream, 4, wire.Lane_LANE_SAFETY, 2)
+	require.Equal(t, 1, h.GetDueFrameCount())
+	h.requireFrames("4: grant 2")
+
+	h.advanceTime(tickInterval)
+	h.requireFrames("2: grant 1")
+	h.LimitFrames(0)
+	h.requireFrames("3: grant 2")
+}
+
+func TestStalledGatewayShedsOnlyChargersWithOnePath(t *testing.T) {
+	h, stream, _ := newStandbyHarness(t)
+	h.setOwner("controller-1", 5)
+	h.connectCharger("b")
+	h.CloseStream(stream)
+	for range 5 * routing.ShedTimeout / tickInterval {
+		h.RecordStall(tickInterval * 9 / 10)
+		h.advanceTime(tickInterval)
+	}
+	require.Zero(t, h.GetConnectionCount())
+	require.Equal(t, 1, h.GetStandbyCount())
+
+	h.advanceTime(routing.ShedTimeout)
+	require.Zero(t, h.GetStandbyCount(), "the time in which the gateway runs must count")
+}
+
+func TestOnlyALastingBacklogDropsSpareFrames(t *testing.T) {
+	h, stream, id := newStandbyHarness(t)
+	sendSpare := func(lane wire.Lane, sequence uint64) {
+		frame := &chargerpb.Downlink{Grant: &chargerpb.Grant{Sequence: sequence}}
+		h.HandleDownlink(stream, &wire.RelayDownlink{Deliveries: []*wire.Delivery{{ConnectionId: id, Lane: lane, Frame: frame, IsSpare: true}}})
+	}
+	h.SetBacklogged(true)
+	sendSpare(wire.Lane_LANE_CUT, 1)
+	h.advanceTime(routing.OverloadDelay - tickInterval)
+	sendSpare(wire.Lane_LANE_CUT, 2)
+	h.advanceTime(tickInterval)
+	sendSpare(wire.Lane_LANE_CUT, 3)
+	h.requireFrames("1: grant 2")
+
+	sendSpare(wire.Lane_LANE_SAFETY, 4)
+	h.requireFrames("1: grant 4")
+	h.advanceTime(tickInterval)
+	sendSpare(wire.Lane_LANE_ROUTINE, 5)
+	h.requireFrames("1: grant 5")
+}

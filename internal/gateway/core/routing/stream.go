@@ -130,6 +130,9 @@ func (r *Router) handleDelivery(stream *Stream, delivery *wire.Delivery) {
 		r.counters.DroppedDeliveries++
 	case delivery.Frame.Close != nil:
 		r.closeWithFrame(c, ReasonClosedByOwner, delivery.Frame.Close.Reason, delivery.Frame.Close.Refused)
+	case delivery.IsSpare && delivery.Lane != wire.Lane_LANE_SAFETY && r.isOverloaded():
+		// If all gateways are behind, each late frame would take both paths, and that load would keep them behind.
+		r.counters.DroppedDeliveries++
 	case r.queueFrame(c, delivery.Lane, delivery.Frame):
 		r.counters.SupersededDeliveries++
 	}

@@ -22,6 +22,10 @@ func (r *Router) Tick(now time.Duration, isDirectoryFresh bool) {
 	if r.backlog.exists {
 		r.backlog.duration += now - previous
 	}
+	if !r.backlog.exists || r.frames.Len() == 0 {
+		r.backlog.caughtUpAt = now
+	}
+	r.backlog.allowance = r.backlog.frameLimit
 	r.directory.isFresh = isDirectoryFresh
 	for _, stream := range slices.Clone(r.streams) {
 		stream.isUplinkDue = true
@@ -94,8 +98,9 @@ func (r *Router) sweepConnections(previous time.Duration) {
 
 func (r *Router) checkConnection(c *connection, current reachability) {
 	if c.reachability != current {
-		c.reachability, c.reachabilitySince = current, r.now
+		c.reachability, c.reachabilitySince = current, r.getMoment()
 	}
+	isKeptStray := (current == ownerSite || current == ownerAbsentOrSite) && r.recordStray(c)
 	switch {
 	case !c.hasHello && r.now-c.lastReceivedAt >= HelloTimeout:
 		r.Close(c.id, ReasonHelloTimeout, fmt.Sprintf("no hello within %v", HelloTimeout))
@@ -105,9 +110,11 @@ func (r *Router) checkConnection(c *connection, current reachability) {
 		r.Close(c.id, ReasonOwnerUnreachable, "this gateway cannot reach the depot's controller")
 	case current == ownerUnknown && r.hasShedTimeoutExpired(c) && r.isTrialDue(c):
 		r.startTrial(c)
-	case c.hasHello && (current == ownerSite || current == ownerAbsentOrSite && r.now-c.reachabilitySince >= UnclaimedTimeout):
+	case r.isTakenFromSite(c):
+		r.Close(c.id, ReasonSiteOwned, fmt.Sprintf("a central controller has taken charger_id %q over from this site node; connect to a central gateway", c.chargerID))
+	case c.hasHello && !isKeptStray && (current == ownerSite || current == ownerAbsentOrSite && r.now-c.reachabilitySince.time >= UnclaimedTimeout):
 		r.Close(c.id, ReasonSiteOwned, fmt.Sprintf("no controller here has charger_id %q; connect to the site node of its depot, or from that to a central gateway", c.chargerID))
-	case current == ownerUndefined && r.now-c.reachabilitySince >= UnclaimedTimeout:
+	case current == ownerUndefined && r.now-c.reachabilitySince.time >= UnclaimedTimeout:
 		r.Close(c.id, ReasonUnknownCharger, fmt.Sprintf("charger_id %q is in no depot", c.chargerID))
 	case c.isSolePath && c.isStandby && r.getAttentiveTime()-c.solePathSince >= SolePathTimeout:
 		r.Close(c.id, ReasonIdleTimeout, fmt.Sprintf("no frame for %v since the charger lost its connection", SolePathTimeout))

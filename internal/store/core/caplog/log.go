@@ -44,6 +44,8 @@ type Log struct {
 	voidRanges   []*wire.NumberRange
 	// openPeriods has an encoded wire.OpenCapPeriod for each saved safety and utility rule.
 	openPeriods packed.Map
+	// periodBuffer is scratch space, which a clone does not share.
+	periodBuffer []byte
 	// The values of these two are replaced, never modified.
 	depots      map[string]*wire.StoredDepotHistory
 	riseBuckets map[string]*wire.RiseBucket
@@ -67,6 +69,7 @@ func New() Log {
 // Clone returns a copy for reading. It is not read-only.
 func (l *Log) Clone() Log {
 	copied := *l
+	copied.periodBuffer = nil
 	copied.openPeriods, copied.depots = l.openPeriods.Clone(), maps.Clone(l.depots)
 	copied.removedDepots, copied.riseBuckets = maps.Clone(l.removedDepots), maps.Clone(l.riseBuckets)
 	return copied

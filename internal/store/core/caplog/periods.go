@@ -34,7 +34,8 @@ func (l *Log) loadOpenPeriod(ruleID string) *wire.OpenCapPeriod {
 }
 
 func (l *Log) saveOpenPeriod(open *wire.OpenCapPeriod) {
-	l.openPeriods.Put(open.RuleId, string(facts.AppendMessage(nil, open)))
+	l.periodBuffer = facts.AppendMessage(l.periodBuffer[:0], open)
+	l.openPeriods.PutBytes(open.RuleId, l.periodBuffer)
 }
 
 // ListOpenRuleIDs returns the saved safety and utility rules, in order.

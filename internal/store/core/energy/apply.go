@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
+	"github.com/veltra-depots/ampgrant/internal/store/core/reportorder"
 )
 
 // application is the state of one call of Apply.
@@ -47,17 +48,11 @@ func Apply(store kv.Writer, retention Retention, report *wire.EnergyReport) erro
 	return a.intervals.commit(presentDay, retention.DayCount, retention.IntervalBytes)
 }
 
-// updateDepot saves the report's position and context, unless a later owner has reported.
+// updateDepot saves the report's position, and its context unless a later owner has reported.
 func (a *application) updateDepot() (isRepeated bool, err error) {
-	key, latest := []byte(depotPrefix+a.report.DepotId), &wire.DepotAccount{}
-	if _, err := kv.ReadMessage(a.store, key, latest); err != nil || a.report.Epoch < latest.Epoch {
-		return false, err
-	}
-	if a.report.Epoch == latest.Epoch && a.report.Number <= latest.Number {
-		return true, nil
-	}
-	if _, err := kv.WriteMessage(a.store, key, &wire.DepotAccount{Epoch: a.report.Epoch, Number: a.report.Number}); err != nil {
-		return false, err
+	order, err := reportorder.RecordReport(a.store, reportorder.Prefixes{Latest: depotPrefix, Former: formerPrefix}, a.report)
+	if err != nil || order != reportorder.Latest {
+		return order == reportorder.Repeated, err
 	}
 	return false, saveContext(a.store, a.report)
 }

@@ -48,6 +48,10 @@ func addRegister(reading *wire.SessionReading, startRegisterWh int64) *wire.Sess
 	return reading
 }
 
+func newIdleReading(lastSessionID uint64, minute int, registerWh int64) *wire.SessionReading {
+	return &wire.SessionReading{SessionId: lastSessionID, UnixMicros: getMicros(minute), StartRegisterWh: &registerWh, HasEnded: true, IsIdle: true}
+}
+
 func (f *fixture) buildReport(minute int, readings ...*wire.SessionReading) *wire.EnergyReport {
 	f.template.Number++
 	report := f.template.CloneVT()
@@ -202,6 +206,47 @@ func TestRegisterAccountsForUnreportedSessions(t *testing.T) {
 			assert.Equal(t, []int64{2000, 2000, 100}, f.listSessionWh())
 		})
 	}
+}
+
+func TestIdleRegisterCountsEachLaterSessionOnce(t *testing.T) {
+	// A session of 700 Wh precedes the register. Each later one has 1,000 Wh, and the first of them is not reported in time.
+	for _, laterCount := range []int{1, 3, 2 * wire.MaxRepeatedSessionCount} {
+		f := newFixture(t)
+		f.sendReadings(20, markEnded(newReading(100, 10, 20, 700)), newIdleReading(100, 20, 50_000))
+		newLaterReading := func(number int) *wire.SessionReading {
+			return markEnded(newReading(uint64(number), 30*number, 30*number+20, 1000))
+		}
+		for number := 2; number <= laterCount; number++ {
+			f.sendReadings(1000, newLaterReading(number))
+		}
+		f.sendReadings(1000, addRegister(newReading(200, 1000, 1000, 0), int64(50_000+1000*laterCount)))
+		expectedWh := 700 + 1000*laterCount
+		if laterCount > wire.MaxRepeatedSessionCount {
+			expectedWh -= 1000 // The register would count the forgotten sessions again.
+		}
+		assert.EqualValues(t, expectedWh, f.sumIntervalWh(), laterCount)
+		f.sendReadings(1000, newLaterReading(1))
+		assert.EqualValues(t, expectedWh, f.sumIntervalWh(), laterCount)
+	}
+}
+
+func TestIdleRegisterAccountsForTheEndOfAnEarlierSession(t *testing.T) {
+	f := newFixture(t)
+	f.sendReadings(10, addRegister(newReading(1, 0, 10, 260), 50_000))
+	f.sendReadings(60, markEnded(newReading(2, 30, 40, 1000)), newIdleReading(2, 60, 51_800))
+	assert.EqualValues(t, 1800, f.sumIntervalWh())
+
+	// A former owner reports that end, and the next one gets an outdated Status.
+	f.sendReadings(70, markEnded(newReading(1, 0, 20, 800)), newIdleReading(1, 70, 50_800))
+	f.sendReadings(90, addRegister(newReading(3, 80, 90, 500), 51_800))
+	assert.EqualValues(t, 2300, f.sumIntervalWh())
+}
+
+func TestReadingThatIsDatedAfterTheNextStartHidesNoEnergy(t *testing.T) {
+	f := newFixture(t)
+	f.sendReadings(11, addRegister(newReading(1, 0, 11, 360), 50_000))
+	f.sendReadings(12, addRegister(newReading(2, 10, 12, 0), 50_800))
+	assert.EqualValues(t, 800, f.sumIntervalWh())
 }
 
 func TestFallOfEnergySeparatesUnidentifiedSessions(t *testing.T) {

@@ -12,6 +12,8 @@ import (
 const (
 	connectorPrefix = "ec"
 	depotPrefix     = "ed"
+	formerPrefix    = "ef"
+	handoverPrefix  = "eh"
 	intervalPrefix  = "ei"
 	sessionPrefix   = "es"
 	usagePrefix     = "eu"
@@ -46,8 +48,8 @@ func buildStartKey(prefix string, day uint32, depotID string, start int64) []byt
 	return appendTime(appendID(buildDayKey(prefix, day), depotID), start)
 }
 
-func buildConnectorKey(connector *wire.ConnectorReadings) []byte {
-	return binary.BigEndian.AppendUint32(appendID([]byte(connectorPrefix), connector.ChargerId), connector.ConnectorId)
+func buildConnectorKey(prefix string, connector *wire.ConnectorReadings) []byte {
+	return binary.BigEndian.AppendUint32(appendID([]byte(prefix), connector.ChargerId), connector.ConnectorId)
 }
 
 func buildSessionKey(connector *wire.ConnectorReadings, session *wire.SessionAccount) []byte {

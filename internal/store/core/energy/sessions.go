@@ -19,16 +19,22 @@ type connectorUpdate struct {
 }
 
 func (a *application) applyConnector(connector *wire.ConnectorReadings) error {
-	key, u := buildConnectorKey(connector), connectorUpdate{application: a, connector: connector, account: &wire.ConnectorAccount{}}
+	key, u := buildConnectorKey(connectorPrefix, connector), connectorUpdate{application: a, connector: connector, account: &wire.ConnectorAccount{}}
 	if _, err := kv.ReadMessage(a.store, key, u.account); err != nil {
 		return err
 	}
-	if u.isOvertaken = cmp.Or(cmp.Compare(a.report.Epoch, u.account.Epoch), cmp.Compare(a.report.Number, u.account.ReportNumber)) <= 0; !u.isOvertaken {
+	u.isOvertaken = cmp.Or(cmp.Compare(a.report.Epoch, u.account.Epoch), cmp.Compare(a.report.Number, u.account.ReportNumber)) <= 0
+	if err := u.applyOwnerChange(); err != nil {
+		return err
+	}
+	if !u.isOvertaken {
 		u.account.Epoch, u.account.ReportNumber = a.report.Epoch, a.report.Number
 	}
 	for _, reading := range connector.Readings {
 		apply := u.applyIdentifiedReading
-		if reading.SessionId == 0 {
+		if reading.IsIdle {
+			apply = u.applyIdleReading
+		} else if reading.SessionId == 0 {
 			apply = u.applyUnidentifiedReading
 		}
 		if err := apply(reading); err != nil {
@@ -62,21 +68,20 @@ func (u *connectorUpdate) applyIdentifiedReading(reading *wire.SessionReading) e
 	case index == 0 && u.account.SessionCount > uint64(len(sessions)):
 		return nil
 	}
+	isSettled := u.isGapSettled(index)
 	session := u.insertSession(index, reading, 0)
-	session.IsSettled = index > 0 && sessions[index-1].IsSettled
+	session.IsSettled = isSettled
 	return u.advanceSession(session, reading)
 }
 
-// applyUnidentifiedReading takes a fall of the energy as the start of another session. That needs the readings in their order.
+// applyUnidentifiedReading takes a fall of the energy as the start of another session. That needs the readings in their order,
+// so those of an overtaken report are left to applyOwnerChange.
 func (u *connectorUpdate) applyUnidentifiedReading(reading *wire.SessionReading) error {
 	if u.isOvertaken {
 		return nil
 	}
-	if latest := u.getLatest(); latest != nil && latest.Reading.SessionId == 0 && !latest.IsReset {
-		// A full vehicle that resumes is reported at once, and so with at most a minute's energy more.
-		riseWh := reading.EnergyWh - latest.Reading.EnergyWh
-		isNewVehicle := latest.Reading.HasEnded && (riseWh > int64(u.connector.MaxWatts)/60 || !reading.HasEnded && reading.EnergyWh == 0)
-		if riseWh >= 0 && !isNewVehicle {
+	if latest := u.getUnidentifiedSession(); latest != nil {
+		if u.continuesSession(latest.Reading, reading) {
 			return u.advanceSession(latest, reading)
 		}
 		latest.IsReset = true
@@ -90,14 +95,18 @@ func (u *connectorUpdate) applyUnidentifiedReading(reading *wire.SessionReading)
 	return u.appendSession(reading)
 }
 
-// insertSession gives a session without a start the latest one that its energy allows, from earliestStart on.
-func (u *connectorUpdate) insertSession(index int, reading *wire.SessionReading, earliestStart int64) *wire.SessionAccount {
+// newSession gives a session without a start the latest one that its energy allows, from earliestStart on.
+func (u *connectorUpdate) newSession(reading *wire.SessionReading, earliestStart int64) *wire.SessionAccount {
 	minDurationMicros := reading.EnergyWh * time.Hour.Microseconds() / int64(u.connector.MaxWatts)
 	start := cmp.Or(reading.Start, max(reading.UnixMicros-min(minDurationMicros, maxSpanMicros), min(earliestStart, reading.UnixMicros)))
 	u.account.SessionCount++
-	session := &wire.SessionAccount{
+	return &wire.SessionAccount{
 		DepotId: u.report.DepotId, Number: u.account.SessionCount, Reading: &wire.SessionReading{SessionId: reading.SessionId, Start: start, UnixMicros: start},
 	}
+}
+
+func (u *connectorUpdate) insertSession(index int, reading *wire.SessionReading, earliestStart int64) *wire.SessionAccount {
+	session := u.newSession(reading, earliestStart)
 	sessions := slices.Insert(slices.Clone(u.account.Sessions), index, session)
 	u.account.Sessions = sessions[max(len(sessions)-wire.MaxRepeatedSessionCount, 0):]
 	return session
@@ -143,39 +152,14 @@ func (u *connectorUpdate) advanceSession(session *wire.SessionAccount, reading *
 	highest.HasEnded = reading.HasEnded || highest.HasEnded && (u.isOvertaken || !isLatest)
 	if highest.StartRegisterWh == nil && reading.StartRegisterWh != nil {
 		highest.StartRegisterWh = new(*reading.StartRegisterWh)
-		u.settlePredecessors(session)
+		if index := slices.Index(u.account.Sessions, session); index >= 0 && !session.IsSettled {
+			u.settleSessions(index, *reading.StartRegisterWh, highest.Start)
+		}
 	}
 	return u.updateRecord(session, func(record *wire.ChargingSession) {
 		addAmount(record.Amount, added)
 		record.LastUnixMicros, record.VehicleId = highest.UnixMicros, cmp.Or(reading.VehicleId, record.VehicleId)
 		record.HasEnded, record.LacksFinalReading = highest.HasEnded || !isLatest, !highest.HasEnded && !isLatest
-	})
-}
-
-// settlePredecessors adds to the depot's intervals what the register has counted before session, and no session
-// since the previous one with a register has. That is the energy of sessions, or of their ends, that were not reported.
-func (u *connectorUpdate) settlePredecessors(session *wire.SessionAccount) {
-	predecessors := u.account.Sessions[:max(slices.Index(u.account.Sessions, session), 0)]
-	missedWh, first := session.Reading.GetStartRegisterWh(), len(predecessors)-1
-	for ; first >= 0; first-- {
-		if missedWh -= predecessors[first].Reading.EnergyWh; predecessors[first].Reading.StartRegisterWh != nil {
-			break
-		}
-	}
-	if first < 0 || session.IsSettled {
-		return
-	}
-	missedWh -= predecessors[first].Reading.GetStartRegisterWh()
-	start, end := predecessors[first].Reading.UnixMicros, session.Reading.Start
-	// A register that has fallen, or risen by more than the charger can draw, is that of another meter.
-	if maxWh := float64(u.connector.MaxWatts) * (time.Duration(max(end-start, 0)) * time.Microsecond).Hours(); missedWh < 0 || float64(missedWh) > maxWh {
-		return
-	}
-	for _, predecessor := range predecessors[first:] {
-		predecessor.IsSettled = true
-	}
-	distributeEnergy(u.report, start, end, missedWh, func(intervalStart int64, part *wire.EnergyAmount) {
-		addAmount(u.getAddition(intervalStart).Amount, part)
 	})
 }
 

@@ -1,7 +1,8 @@
 // Package eventlog keeps the events of depots in the record store.
 //
 // Owners report states, and the log gets an event only where one differs from the subject's stored state.
-// So a new owner can report all that it sees, and repeats no event of its predecessor. See journal/events.md.
+// So a new owner can report all that it sees, and repeats no event of its predecessor. A former owner's late
+// report counts for the chargers that no later owner has reported. Its other changes become a gap. See journal/events.md.
 package eventlog
 
 import (
@@ -14,12 +15,14 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
+	"github.com/veltra-depots/ampgrant/internal/store/core/reportorder"
 )
 
 // docs/data-formats.md lists the keys.
 const (
 	depotPrefix   = "vd"
 	eventPrefix   = "ve"
+	formerPrefix  = "vf"
 	logKey        = "vl"
 	subjectPrefix = "vs"
 
@@ -59,50 +62,75 @@ type application struct {
 	store  kv.Writer
 	report *wire.EventReport
 	log    *wire.EventLog
+	// isLate is set if a later owner has reported, and hasDroppedChange once that has superseded a change in this report.
+	isLate, hasDroppedChange bool
 }
 
 // Apply applies a valid report. After an error, store may hold a part of it.
 func Apply(store kv.Writer, retention Retention, report *wire.EventReport) error {
-	depotKey, latest := []byte(depotPrefix+report.DepotId), &wire.DepotAccount{}
-	if _, err := kv.ReadMessage(store, depotKey, latest); err != nil || cmp.Or(cmp.Compare(report.Epoch, latest.Epoch), cmp.Compare(report.Number, latest.Number)) <= 0 {
+	order, err := reportorder.RecordReport(store, reportorder.Prefixes{Latest: depotPrefix, Former: formerPrefix}, report)
+	if err != nil || order == reportorder.Repeated {
 		return err
 	}
-	a := &application{store: store, report: report, log: &wire.EventLog{}}
+	a := &application{store: store, report: report, log: &wire.EventLog{}, isLate: order != reportorder.Latest}
 	if _, err := kv.ReadMessage(store, []byte(logKey), a.log); err != nil {
 		return err
 	}
-	for _, event := range report.Events {
-		apply := a.updateSubject
-		if event.CompletesKind {
-			apply = a.clearUnreportedSubjects
-		} else if event.Kind == wire.DepotEvent_KIND_GAP {
-			apply = a.appendEvent
-		}
-		if err := apply(event.CloneVT()); err != nil {
+	if order == reportorder.Unknown { // It may have been applied.
+		a.hasDroppedChange = true
+	} else if err := a.applyEvents(); err != nil {
+		return err
+	}
+	if a.hasDroppedChange {
+		if err := a.appendEvent(&wire.DepotEvent{Kind: wire.DepotEvent_KIND_GAP, UnixMicros: report.UnixMicros}); err != nil {
 			return err
 		}
 	}
-	if err := a.deleteOldest(retention); err != nil {
+	if err := a.deleteOldest(retention); err != nil || a.log.Count == 0 {
 		return err
 	}
-	if _, err := kv.WriteMessage(store, depotKey, &wire.DepotAccount{Epoch: report.Epoch, Number: report.Number}); err != nil || a.log.Count == 0 {
-		return err
-	}
-	_, err := kv.WriteMessage(store, []byte(logKey), a.log)
+	_, err = kv.WriteMessage(store, []byte(logKey), a.log)
 	return err
+}
+
+func (a *application) applyEvents() (err error) {
+	for _, event := range a.report.Events {
+		switch {
+		case event.Kind == wire.DepotEvent_KIND_GAP && !event.CompletesKind:
+			err = a.appendEvent(event.CloneVT())
+		case !event.CompletesKind:
+			err = a.updateSubject(event.CloneVT())
+		case !a.isLate:
+			err = a.clearUnreportedSubjects(event)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isOfCharger is true for the kinds that an owner reports only once the charger has answered it. Their normal
+// states are stored too, with the epoch. Every other subject belongs to the latest owner of the depot.
+func isOfCharger(kind wire.DepotEvent_Kind) bool {
+	return kind == wire.DepotEvent_KIND_PLUG || kind == wire.DepotEvent_KIND_FAULT
 }
 
 func (a *application) updateSubject(event *wire.DepotEvent) error {
 	key, stored := buildSubjectKey(a.report.DepotId, event), &wire.DepotEvent{}
-	if _, err := kv.ReadMessage(a.store, key, stored); err != nil || event.State == "" && stored.State == "" {
+	if _, err := kv.ReadMessage(a.store, key, stored); err != nil || event.State == "" && stored.State == "" && !isOfCharger(event.Kind) {
 		return err
+	}
+	if a.isLate && (stored.Epoch > a.report.Epoch || !isOfCharger(event.Kind)) {
+		a.hasDroppedChange = a.hasDroppedChange || len(listChanges(stored, event)) > 0
+		return nil
 	}
 	for _, change := range listChanges(stored, event) {
 		if err := a.appendEvent(change); err != nil {
 			return err
 		}
 	}
-	if event.State == "" {
+	if event.State == "" && !isOfCharger(event.Kind) {
 		return a.store.Delete(key)
 	}
 	event.Epoch = a.report.Epoch

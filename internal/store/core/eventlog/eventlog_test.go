@@ -44,6 +44,10 @@ func (f *fixture) readPage(query *wire.EventQuery) *wire.EventPage {
 func (f *fixture) takeEvents() (texts []string) {
 	page := f.readPage(&wire.EventQuery{AfterNumber: &f.readNumber})
 	for _, event := range page.Events {
+		if event.Kind == wire.DepotEvent_KIND_GAP {
+			texts = append(texts, "gap")
+			continue
+		}
 		texts = append(texts, strings.TrimSpace(fmt.Sprintf("%s%s%s %s>%s %s", event.ChargerId, event.RuleId, event.DepartureId, event.PreviousState, event.State, event.VehicleId)))
 	}
 	f.readNumber = page.LastNumber
@@ -63,7 +67,6 @@ func TestNewOwnerRepeatsNoEvent(t *testing.T) {
 	f.sendStates(newPlug("a", "plugged", 1, "van-1"), newPlug("b", "plugged", 1, "van-2"), newPlug("c", "plugged", 1, "van-3"), newPlug("d", "", 0, ""), newRisk("x"), newRisk("y"))
 	assert.Equal(t, []string{"a >plugged van-1", "b >plugged van-2", "c >plugged van-3", "x >short", "y >short"}, f.takeEvents())
 	delayed := f.report.CloneVT()
-	delayed.Number++
 
 	f.report.Epoch, f.report.Number = 6, 0
 	f.sendStates(newPlug("a", "plugged", 1, "van-1"), newPlug("b", "", 0, ""), newPlug("c", "plugged", 2, "van-4"), newRisk("x"),
@@ -72,6 +75,32 @@ func TestNewOwnerRepeatsNoEvent(t *testing.T) {
 
 	require.NoError(t, Apply(&f.store, f.retention, delayed))
 	require.NoError(t, Apply(&f.store, f.retention, f.report))
+	assert.Empty(t, f.takeEvents())
+}
+
+// The charger "stays" never answers the successor, as in a takeover from a site node.
+func TestLateReportCountsForTheChargersThatNoSuccessorHasReported(t *testing.T) {
+	f := newFixture(t)
+	f.sendStates(newPlug("stays", "plugged", 1, "van-1"), newPlug("moves", "", 0, ""))
+	former := f.report.CloneVT()
+	f.report.Epoch, f.report.Number = 6, 0
+	f.sendStates(newPlug("moves", "", 0, ""), newRisk("x"))
+	f.takeEvents()
+	successor := f.report
+
+	f.report = former
+	f.sendStates(newPlug("stays", "", 0, ""), newPlug("stays", "plugged", 2, "van-2"), newPlug("moves", "", 0, ""), &wire.DepotEvent{Kind: wire.DepotEvent_KIND_RISK, CompletesKind: true})
+	require.NoError(t, Apply(&f.store, f.retention, former))
+	assert.Equal(t, []string{"stays plugged> van-1", "stays >plugged van-2"}, f.takeEvents())
+
+	for _, superseded := range []*wire.DepotEvent{newPlug("moves", "plugged", 3, "van-3"), newRisk("y")} {
+		f.sendStates(superseded)
+		require.NoError(t, Apply(&f.store, f.retention, former))
+		assert.Equal(t, []string{"gap"}, f.takeEvents())
+	}
+
+	f.report = successor
+	f.sendStates(newPlug("stays", "plugged", 2, "van-2"), newPlug("moves", "", 0, ""), newRisk("x"))
 	assert.Empty(t, f.takeEvents())
 }
 

@@ -22,6 +22,8 @@ type Controller struct {
 	ID         ControllerID
 	Address    string
 	IsDraining bool
+	// ShareReductionPercent is 0 unless the controller has lacked CPU; see shares.go.
+	ShareReductionPercent uint32
 	// Site is nil except for a site node; see sites.go.
 	Site *wire.Site
 }
@@ -52,6 +54,8 @@ func (f *Fleet) EncodeControllers() []*wire.ControllerEntry {
 			Address:     controller.Address,
 			Draining:    controller.IsDraining,
 			Site:        controller.Site,
+
+			ShareReductionPercent: controller.ShareReductionPercent,
 		})
 	}
 	return entries
@@ -80,8 +84,9 @@ type ControllerLoad struct {
 	depots     []*Depot
 }
 
+// compareLoads compares the weights relative to the controllers' shares.
 func compareLoads(a, b *ControllerLoad) int {
-	return cmp.Compare(a.weight, b.weight)
+	return cmp.Compare(a.weight*b.controller.getSharePercent(), b.weight*a.controller.getSharePercent())
 }
 
 // AssignmentPlan computes new owners without changing the state.
@@ -106,7 +111,7 @@ func (f *Fleet) NewAssignmentPlan() *AssignmentPlan {
 	}
 	for _, depot := range f.SortedDepots {
 		switch index := slices.Index(eligible, depot.Owner); {
-		case depot.Delegation != nil:
+		case depot.IsReservedForSite():
 			plan.Owners[depot] = depot.Owner
 		case index >= 0:
 			plan.assignDepot(depot, plan.Loads[index])
@@ -155,7 +160,7 @@ func (p *AssignmentPlan) ReleaseDepots(source *Controller, maxChargerCount int) 
 
 // BalanceLoads moves depots from the most to the least loaded controller while a
 // move does not reverse their order. Each move lowers the sum of the squared
-// loads, so the loop ends. It ends sooner at maxChargerCount moved chargers, unless that is 0.
+// loads over their shares, so the loop ends. It ends sooner at maxChargerCount moved chargers, unless that is 0.
 func (p *AssignmentPlan) BalanceLoads(maxChargerCount int) {
 	// Depots with adjacent ids are often alike. In id order, one controller would get all
 	// the busy ones before any work has been measured.
@@ -181,7 +186,8 @@ func (p *AssignmentPlan) BalanceLoads(maxChargerCount int) {
 func (p *AssignmentPlan) FindMove() (source, destination *ControllerLoad, index int) {
 	source, destination = slices.MaxFunc(p.Loads, compareLoads), slices.MinFunc(p.Loads, compareLoads)
 	return source, destination, slices.IndexFunc(source.depots, func(depot *Depot) bool {
-		return 2*p.fleet.getWeight(depot) <= source.weight-destination.weight
+		weight := p.fleet.getWeight(depot)
+		return (source.weight-weight)*destination.controller.getSharePercent() >= (destination.weight+weight)*source.controller.getSharePercent()
 	})
 }
 
@@ -193,7 +199,7 @@ const (
 	// average, so that one burst, such as a takeover or a flip, moves few depots.
 	WorkSmoothingDivisor = 4
 	// A move is a takeover, so a running controller loses depots only if it has over
-	// toleratedLoadPercent of the mean load, and minExcessWeight more than the mean.
+	// toleratedLoadPercent of its share of the load, and minExcessWeight more than that share.
 	// That is 1,000 grants/s, a few percent of a core.
 	toleratedLoadPercent = 125
 	minExcessWeight      = 10_000
@@ -204,15 +210,16 @@ func (f *Fleet) getWeight(depot *Depot) int {
 	return 1 + len(depot.Records) + int(f.DepotWork[depot.ID])
 }
 
-// IsOverloaded reports whether one controller has too much more than the mean load.
+// IsOverloaded reports whether one controller has too much more than its share of the load.
 func (p *AssignmentPlan) IsOverloaded() bool {
 	if len(p.Loads) == 0 {
 		return false
 	}
-	totalWeight := 0
+	totalWeight, totalSharePercent := 0, 0
 	for _, load := range p.Loads {
-		totalWeight += load.weight
+		totalWeight, totalSharePercent = totalWeight+load.weight, totalSharePercent+load.controller.getSharePercent()
 	}
-	highest, mean := slices.MaxFunc(p.Loads, compareLoads).weight, totalWeight/len(p.Loads)
-	return 100*highest > toleratedLoadPercent*mean && highest-mean > minExcessWeight
+	highest := slices.MaxFunc(p.Loads, compareLoads)
+	expectedWeight := totalWeight * highest.controller.getSharePercent() / totalSharePercent
+	return 100*highest.weight > toleratedLoadPercent*expectedWeight && highest.weight-expectedWeight > minExcessWeight
 }

@@ -166,7 +166,13 @@ func (d *Depot) GetWritableRecords() []Record {
 
 // NewUpdate returns an update without changes.
 func (d *Depot) NewUpdate() *wire.DepotUpdate {
-	return &wire.DepotUpdate{DepotId: d.ID, Epoch: d.Epoch, Revision: d.Revision}
+	return d.InitializeUpdate(&wire.DepotUpdate{})
+}
+
+// InitializeUpdate is NewUpdate in the memory of an empty update.
+func (d *Depot) InitializeUpdate(update *wire.DepotUpdate) *wire.DepotUpdate {
+	update.DepotId, update.Epoch, update.Revision = d.ID, d.Epoch, d.Revision
+	return update
 }
 
 // AcceptsWrite implements the store's side of S7 and S12. A write is accepted or

@@ -107,6 +107,20 @@ func (d *Depot) SumResponsive(getAmps func(*Record, SlotLoad) int32) int32 {
 	})
 }
 
+// SumUncontrolledAmps returns the sum of max_amps of the chargers that follow no limit once the records in written are stored.
+func (d *Depot) SumUncontrolledAmps(written []*wire.ChargerRecord) (amps int32) {
+	records := slices.Clone(d.Records)
+	for _, encoded := range written {
+		records[encoded.Index] = DecodeRecord(encoded)
+	}
+	for index, slot := range d.DecodeLayout().Slots {
+		if r := &records[index]; r.IsOverdrawing || slot.Charger.Ocpp != nil && (!r.IsConfigured || IsUncontrolled(slot.Charger)) {
+			amps += slot.Charger.MaxAmps
+		}
+	}
+	return amps
+}
+
 // ListWeights returns what one ampere of the depot counts against each limit of rule.
 func (d *Depot) ListWeights(rule *wire.Rule, firstLimit int) (weights []division.Weight) {
 	if rule.TotalMaxAmps != nil {

@@ -30,6 +30,12 @@ func (r *Record) AssumeLostGrants(config *wire.Charger) {
 	r.holdMillis, r.steps, r.IsEstimate, r.IsStopped = 0, "", true, false
 }
 
+// AssumeLostSteps follows AssumeLostGrants for a charger whose steps may have secured a cap. Its raised
+// ceilings cover current that others hold from that start, so they are no claim to it (S14, S15).
+func (r *Record) AssumeLostSteps() {
+	r.hasUnknownSteps = true
+}
+
 // AssumeLostDrain raises the record of a draining charger, which may have taken its
 // next slot in the lost generation. Its owner knows only slotConfig.
 func (r *Record) AssumeLostDrain(slotConfig, nextConfig *wire.Charger) {

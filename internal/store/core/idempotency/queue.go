@@ -101,7 +101,7 @@ func (q *Queue) Prefetch(keys []Key) {
 		for _, chain := range chains[:len(group)] {
 			q.loadedSum += chain.filter
 		}
-		// The filter matches each key that has just been dropped.
+		// The filter of a full queue matches some new keys.
 		for index, key := range group {
 			if newest, filterBits := q.getNewestIndex(chains[index]), key.getFilterBits(); newest >= 0 && chains[index].filter&filterBits == filterBits {
 				q.loadedSum += uint32(q.getRecord(newest).Key[0]) + q.chunks[newest/ChunkLength].distances[newest%ChunkLength]

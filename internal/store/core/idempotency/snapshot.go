@@ -53,8 +53,15 @@ func (t *Tables) Restore(tables []*wire.StoredKeyTable) {
 		for _, watermark := range stored.Watermarks {
 			t[tier].SetWatermark(watermark.TokenFingerprint, Watermark{watermark.HasEvictions, watermark.MaxCallUnixMicros, watermark.MaxAheadCallUnixMicros})
 		}
-		for encoded := range slices.Chunk(stored.Records, RecordBytes) {
-			t[tier].AddRecord(DecodeRecord(encoded))
+		for group := range slices.Chunk(stored.Records, ChunkLength*RecordBytes) {
+			keys := make([]Key, 0, ChunkLength)
+			for encoded := range slices.Chunk(group, RecordBytes) {
+				keys = append(keys, Key(encoded))
+			}
+			t[tier].queue.Prefetch(keys)
+			for encoded := range slices.Chunk(group, RecordBytes) {
+				t[tier].AddRecord(DecodeRecord(encoded))
+			}
 		}
 	}
 }

@@ -2,6 +2,7 @@ package idempotency
 
 import (
 	"bufio"
+	"encoding/binary"
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/token"
@@ -12,6 +13,8 @@ import (
 type Store interface {
 	// FindRecord returns nil for an unknown key.
 	FindRecord(call Call, key Key) *Record
+	// FindRefusal is FindRecord for the key of a refusal, whose record has no BodyHash.
+	FindRefusal(call Call, key Key) *Record
 	// Prefetch only makes the next lookups of keys faster.
 	Prefetch(keys []Key)
 	// AddRecord takes a record without a token fingerprint and a call time, which come from call.
@@ -80,6 +83,16 @@ type Table struct {
 	recordCounts map[uint64]int
 	// watermarks has, by fingerprint, the valid tokens that have used the table.
 	watermarks map[uint64]Watermark
+	// repeatCounts has, for the few keys with several records, how many there are beside the first.
+	repeatCounts map[Key]int
+	// refusalCounts is a counting filter of the records without a BodyHash. It fits a cache, unlike the queue's buckets.
+	refusalCounts []uint32
+}
+
+const refusalFilterLength = 2048
+
+func (t *Table) getRefusalCount(key Key) *uint32 {
+	return &t.refusalCounts[binary.LittleEndian.Uint16(key[:])%refusalFilterLength]
 }
 
 // SetWatermark also entitles the token to its share.
@@ -89,7 +102,12 @@ func (t *Table) SetWatermark(fingerprint uint64, watermark Watermark) {
 
 // AddRecord takes a complete record.
 func (t *Table) AddRecord(record Record) {
-	t.recordCounts[record.TokenFingerprint]++
+	if t.recordCounts[record.TokenFingerprint]++; t.queue.FindRecord(record.Key) != nil {
+		t.repeatCounts[record.Key]++
+	}
+	if record.BodyHash == 0 {
+		*t.getRefusalCount(record.Key)++
+	}
 	if dropped := t.queue.AddRecord(record); len(dropped) > 0 {
 		t.evictRecords(dropped)
 	}
@@ -97,29 +115,34 @@ func (t *Table) AddRecord(record Record) {
 
 // evictRecords adds those records again whose tokens are within their shares. It does not modify pending.
 func (t *Table) evictRecords(pending []Record) {
-	var keys [ChunkLength]Key
-	for index := range pending {
-		keys[index] = pending[index].Key
-	}
-	t.queue.Prefetch(keys[:])
 	// Newer records come first, so that none is hidden by an older one with its key.
 	for len(pending) > 0 {
 		record := pending[len(pending)-1]
 		pending = slices.Clip(pending[:len(pending)-1])
 		fingerprint := record.TokenFingerprint
 		watermark, isValid := t.watermarks[fingerprint]
-		isNeeded := isValid && t.queue.FindRecord(record.Key) == nil
+		isNeeded := isValid && (t.repeatCounts[record.Key] == 0 || t.queue.FindRecord(record.Key) == nil)
 		if isNeeded && t.recordCounts[fingerprint] <= t.queue.Capacity/(2*len(t.watermarks)) {
 			pending = append(pending, t.queue.AddRecord(record)...)
 			continue
 		}
-		if t.recordCounts[fingerprint]--; t.recordCounts[fingerprint] == 0 {
-			delete(t.recordCounts, fingerprint)
+		decrementCount(t.recordCounts, fingerprint)
+		if decrementCount(t.repeatCounts, record.Key); record.BodyHash == 0 {
+			*t.getRefusalCount(record.Key)--
 		}
 		if isNeeded {
 			watermark.RecordEviction(record.CallTime)
 			t.watermarks[fingerprint] = watermark
 		}
+	}
+}
+
+// decrementCount ignores an absent key, and deletes one whose count reaches 0.
+func decrementCount[K comparable](counts map[K]int, key K) {
+	if count := counts[key]; count > 1 {
+		counts[key] = count - 1
+	} else {
+		delete(counts, key)
 	}
 }
 
@@ -135,7 +158,7 @@ func NewTables() *Tables {
 func NewTablesWithCapacity(operatorKeyCount, otherKeyCount int) *Tables {
 	tables := new(Tables)
 	for tier := range tables {
-		tables[tier] = Table{Queue{Capacity: otherKeyCount}, map[uint64]int{}, map[uint64]Watermark{}}
+		tables[tier] = Table{Queue{Capacity: otherKeyCount}, map[uint64]int{}, map[uint64]Watermark{}, map[Key]int{}, make([]uint32, refusalFilterLength)}
 	}
 	tables[TierOperator].queue.Capacity = operatorKeyCount
 	return tables
@@ -151,6 +174,16 @@ func (t *Tables) FindRecord(call Call, key Key) *Record {
 		}
 	}
 	return record
+}
+
+// FindRefusal implements Store.
+func (t *Tables) FindRefusal(call Call, key Key) *Record {
+	for tier := range t {
+		if t[tier].queue.GetLength() > 0 && *t[tier].getRefusalCount(key) > 0 {
+			return t.FindRecord(call, key)
+		}
+	}
+	return nil
 }
 
 // Prefetch implements Store.

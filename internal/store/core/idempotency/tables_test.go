@@ -106,6 +106,30 @@ func TestRetainedRecordHidesNoNewerOneWithItsKey(t *testing.T) {
 	}
 }
 
+func TestFiltersFollowRepeatsAndEvictions(t *testing.T) {
+	random, tables := rand.New(rand.NewPCG(1, 2)), newTestTables()
+	callers := []*wire.Token{newToken("scheduler", token.RoleOperator), newToken("dispatcher", token.RoleOperator)}
+	for range 20 * testCapacity {
+		caller := callers[random.IntN(20)/19]
+		tables.AddRecord(newCall(caller, 0), Record{Key: newKey(caller, random.IntN(3*testCapacity)), BodyHash: random.Uint64N(5)})
+	}
+	table := &tables[TierOperator]
+	expected := Table{repeatCounts: map[Key]int{}, refusalCounts: make([]uint32, refusalFilterLength)}
+	successor := newCall(newToken("scheduler", token.RoleSafety), 0)
+	for record := range table.queue.All() {
+		if table.queue.FindRecord(record.Key) != record {
+			expected.repeatCounts[record.Key]++
+		}
+		if record.BodyHash == 0 {
+			*expected.getRefusalCount(record.Key)++
+			require.NotNil(t, tables.FindRefusal(successor, record.Key))
+		}
+	}
+	require.NotEmpty(t, expected.repeatCounts)
+	assert.Equal(t, expected.repeatCounts, table.repeatCounts)
+	assert.Equal(t, expected.refusalCounts, table.refusalCounts)
+}
+
 func TestEachCopyIsFoundOrRefusedAndARestoredCopyAgrees(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	tables, restored := newTestTables(), newTestTables()

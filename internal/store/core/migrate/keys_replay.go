@@ -63,6 +63,10 @@ func (k *releasedKeys) selectQueues(call idempotency.Call) []int {
 
 func (*releasedKeys) Prefetch([]idempotency.Key) {}
 
+func (k *releasedKeys) FindRefusal(call idempotency.Call, key idempotency.Key) *idempotency.Record {
+	return k.FindRecord(call, key)
+}
+
 func (k *releasedKeys) FindRecord(call idempotency.Call, key idempotency.Key) *idempotency.Record {
 	records := k.displaced[call.Token.GetFingerprint()].records
 	if index := slices.IndexFunc(records, func(record idempotency.Record) bool { return record.Key == key }); index >= 0 {

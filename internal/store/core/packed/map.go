@@ -6,10 +6,10 @@ package packed
 import (
 	"iter"
 	"slices"
-	"sort"
+	"unsafe"
 )
 
-// Map maps strings to bytes. Its zero value is empty. All methods but Put, PutNear, Delete,
+// Map maps strings to bytes. Its zero value is empty. All methods but the puts, Delete,
 // Prefetch and Clone may run concurrently with each other.
 //
 // The slices that it returns are valid until its next change, and must not be modified.
@@ -17,7 +17,7 @@ type Map struct {
 	// pages is in key order. Each page has the keys from its lower bound to below
 	// that of the next one. The first bound is "".
 	pages       []*page
-	lowerBounds list
+	lowerBounds boundList
 	length      int
 	// generation counts the calls of Clone. A page of an earlier one may be shared.
 	generation uint64
@@ -39,26 +39,17 @@ type Cursor struct {
 // findPage returns the index of the page to which key belongs, or -1 if there is no page. cursor may be nil.
 func (m *Map) findPage(key string, hash keyHash, cursor *Cursor) int {
 	if cursor != nil && len(m.pages) > 0 {
-		if !m.isInPage(key, cursor.pageIndex) {
-			cursor.pageIndex = m.searchPage(key)
+		if !m.lowerBounds.isInPage(key, cursor.pageIndex) {
+			cursor.pageIndex = m.lowerBounds.searchPage(key)
 		}
 		return cursor.pageIndex
 	}
 	if m.hints != nil {
-		if pageIndex := int(m.hints.pageIndexes[hash.getHintIndex()]); m.isInPage(key, pageIndex) {
+		if pageIndex := int(m.hints.pageIndexes[hash.getHintIndex()]); m.lowerBounds.isInPage(key, pageIndex) {
 			return pageIndex
 		}
 	}
-	return m.searchPage(key)
-}
-
-func (m *Map) isInPage(key string, pageIndex int) bool {
-	return pageIndex < len(m.pages) && string(m.lowerBounds.getString(pageIndex)) <= key &&
-		(pageIndex+1 == len(m.pages) || string(m.lowerBounds.getString(pageIndex+1)) > key)
-}
-
-func (m *Map) searchPage(key string) int {
-	return sort.Search(len(m.pages), func(index int) bool { return string(m.lowerBounds.getString(index)) > key }) - 1
+	return m.lowerBounds.searchPage(key)
 }
 
 // Get returns the value of key.
@@ -80,6 +71,11 @@ func (m *Map) GetNear(key string, cursor *Cursor) (value []byte, exists bool) {
 // Put copies key and value into the map.
 func (m *Map) Put(key, value string) {
 	m.PutNear(key, value, nil)
+}
+
+// PutBytes is Put without a conversion of value.
+func (m *Map) PutBytes(key string, value []byte) {
+	m.Put(key, unsafe.String(unsafe.SliceData(value), len(value)))
 }
 
 // PutNear is Put with a cursor, which may be nil.
@@ -104,7 +100,7 @@ func (m *Map) PutNear(key, value string, cursor *Cursor) {
 
 func (m *Map) insertPage(pageIndex int, inserted *page, lowerBound string) {
 	m.pages = slices.Insert(m.pages, pageIndex, inserted)
-	m.lowerBounds.insertString(pageIndex, lowerBound)
+	m.lowerBounds.insertBound(pageIndex, lowerBound)
 }
 
 // Delete removes key if it exists.
@@ -130,12 +126,14 @@ func (m *Map) mergeIfSparse(pageIndex int) {
 	}
 	m.getWritablePage(pageIndex).appendEntries(m.pages[pageIndex+1], 0)
 	m.pages = slices.Delete(m.pages, pageIndex+1, pageIndex+2)
-	m.lowerBounds.deleteString(pageIndex + 1)
+	m.lowerBounds.deleteBound(pageIndex + 1)
 }
 
 func (m *Map) getWritablePage(pageIndex int) *page {
 	if shared := m.pages[pageIndex]; shared.generation != m.generation {
-		m.pages[pageIndex] = &page{generation: m.generation}
+		// Without spare room, the first insertion would copy the page again.
+		sizeBytes := len(shared.fields.data)
+		m.pages[pageIndex] = &page{generation: m.generation, fields: list{data: make([]byte, 0, sizeBytes+sizeBytes/16)}}
 		m.pages[pageIndex].appendEntries(shared, 0)
 	}
 	return m.pages[pageIndex]
@@ -145,7 +143,7 @@ func (m *Map) getWritablePage(pageIndex int) *page {
 // must not change meanwhile.
 func (m *Map) Ascend(firstKey string) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		pageIndex := m.searchPage(firstKey)
+		pageIndex := m.lowerBounds.searchPage(firstKey)
 		if pageIndex < 0 {
 			return
 		}
@@ -165,9 +163,7 @@ func (m *Map) Ascend(firstKey string) iter.Seq2[[]byte, []byte] {
 // Each of the two copies a page before it first changes it.
 func (m *Map) Clone() Map {
 	m.generation++
-	clone := Map{pages: slices.Clone(m.pages), length: m.length, generation: m.generation}
-	clone.lowerBounds.appendStrings(&m.lowerBounds, 0)
-	return clone
+	return Map{pages: slices.Clone(m.pages), lowerBounds: m.lowerBounds.clone(), length: m.length, generation: m.generation}
 }
 
 // Builder makes a Map from entries in key order, several times faster than Put. Its zero value is ready.

@@ -35,7 +35,11 @@ func (c *checkedMap) requireSameEntries(t *testing.T, firstKey string) {
 
 func TestMapAndItsClonesMatchBuiltInMaps(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	drawKey := func() string { return strings.TrimLeft(fmt.Sprint(random.IntN(2_000)), "0") }
+	// Keys differ within a bound's prefix, at its end and after it.
+	keyStarts := []string{"", "", "\x00", "fifteen bytes..", "more than sixteen bytes"}
+	drawKey := func() string {
+		return keyStarts[random.IntN(len(keyStarts))] + strings.TrimLeft(fmt.Sprint(random.IntN(500)), "0")
+	}
 	copies := []*checkedMap{{expected: map[string]string{}}}
 	var sharedCursor Cursor
 	for round := range 200 {

@@ -33,16 +33,19 @@ func (p *page) getEntryCount() int        { return p.fields.getLength() / 2 }
 func (p *page) getKey(index int) []byte   { return p.fields.getString(2 * index) }
 func (p *page) getValue(index int) []byte { return p.fields.getString(2*index + 1) }
 
-func (p *page) findEntry(key string, hash keyHash) (index int, exists bool) {
-	for tag := hash.getTag(); ; index++ {
-		skippedCount := bytes.IndexByte(p.tags[index:p.getEntryCount()], tag)
-		if skippedCount < 0 {
-			return 0, false
-		}
-		if index += skippedCount; string(p.getKey(index)) == key {
-			return index, true
-		}
+// findTag returns the first index from firstIndex on whose entry has tag, or -1.
+func (p *page) findTag(tag byte, firstIndex int) int {
+	if skippedCount := bytes.IndexByte(p.tags[firstIndex:p.getEntryCount()], tag); skippedCount >= 0 {
+		return firstIndex + skippedCount
 	}
+	return -1
+}
+
+func (p *page) findEntry(key string, hash keyHash) (index int, exists bool) {
+	for index = p.findTag(hash.getTag(), 0); index >= 0 && string(p.getKey(index)) != key; {
+		index = p.findTag(hash.getTag(), index+1)
+	}
+	return index, index >= 0
 }
 
 // countKeysBelow returns the index that key has or would have.

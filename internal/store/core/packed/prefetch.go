@@ -1,9 +1,6 @@
 package packed
 
-import (
-	"bytes"
-	"slices"
-)
+import "slices"
 
 const (
 	// prefetchWidth lookups advance together. A processor has about that many cache misses in flight.
@@ -35,38 +32,45 @@ func (m *Map) Prefetch(keys []string) {
 
 // prefetchGroup has a loop for each level of the lookup, whose iterations do not depend on each other.
 func (m *Map) prefetchGroup(keys []string) {
-	var pageIndexes, entryIndexes [prefetchWidth]int
-	var pages [prefetchWidth]*page
-	var tags [prefetchWidth]byte
+	var pageIndexes [prefetchWidth]int
+	var prefixes [prefetchWidth]prefix
+	for index, key := range keys {
+		prefixes[index] = newPrefix(key)
+	}
 	for count := len(m.pages); count > 1; count -= count / 2 {
 		for index, key := range keys {
-			step := count / 2
-			if string(m.lowerBounds.getString(pageIndexes[index]+step)) > key {
-				step = 0
-			}
-			pageIndexes[index] += step
+			pageIndexes[index] += count / 2 & (m.lowerBounds.compareAbove(pageIndexes[index]+count/2, key, prefixes[index]) - 1)
 		}
 	}
-	sum := byte(0)
+	var pages [prefetchWidth]*page
+	var tags [prefetchWidth]byte
 	for index, key := range keys {
 		hash := hashKey(key)
 		m.hints.pageIndexes[hash.getHintIndex()], tags[index], pages[index] = uint32(pageIndexes[index]), hash.getTag(), m.pages[pageIndexes[index]]
 	}
+	sum := byte(0)
 	for _, current := range pages[:len(keys)] {
 		sum += byte(current.getEntryCount()) + current.tags[maxEntryCount/4] + current.tags[maxEntryCount*3/4]
 	}
-	for index, current := range pages[:len(keys)] {
-		entryIndexes[index] = bytes.IndexByte(current.tags[:current.getEntryCount()], tags[index])
+	// A third of the pages have another key with the same tag.
+	type candidate struct {
+		fields                 *list
+		entryIndex, start, end int
 	}
-	var starts, ends [prefetchWidth]int
+	candidates := make([]candidate, 0, 2*prefetchWidth)
 	for index, current := range pages[:len(keys)] {
-		if entryIndex := entryIndexes[index]; entryIndex >= 0 {
-			starts[index], ends[index] = current.fields.getStart(2*entryIndex), int(current.fields.ends[2*entryIndex+1])
+		for entryIndex := current.findTag(tags[index], 0); entryIndex >= 0 && len(candidates) < cap(candidates); {
+			candidates = append(candidates, candidate{fields: &current.fields, entryIndex: entryIndex})
+			entryIndex = current.findTag(tags[index], entryIndex+1)
 		}
 	}
-	for index, current := range pages[:len(keys)] {
-		if start, end := starts[index], ends[index]; end > start {
-			sum += current.fields.data[start] + current.fields.data[end-1]
+	for index := range candidates {
+		c := &candidates[index]
+		c.start, c.end = c.fields.getStart(2*c.entryIndex), int(c.fields.ends[2*c.entryIndex+1])
+	}
+	for _, c := range candidates {
+		if c.end > c.start {
+			sum += c.fields.data[c.start] + c.fields.data[c.end-1]
 		}
 	}
 	m.hints.loadedSum = sum

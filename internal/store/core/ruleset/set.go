@@ -14,7 +14,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/core/packed"
 )
 
-// Set holds the saved rules. Its zero value is empty. All methods but Apply, ApplyAll, AdvanceEnds, Prefetch
+// Set holds the saved rules. Its zero value is empty. All methods but those that apply edits, AdvanceEnds, Prefetch
 // and the clones may run concurrently with each other. The bytes that it returns are valid until its next change.
 type Set struct {
 	// byID has an Encoded for each id. The values of byTarget are one byte of classes.
@@ -24,10 +24,26 @@ type Set struct {
 	wide       btree.Map[string, *wire.Rule]
 	counts     TierCounts
 	boundaries boundaryIndex
+	// targetQueue is nil until the first ApplyDeferringTargets. Each use of byTarget but ApplyTargets needs finishTargets first.
+	targetQueue TargetQueue
+}
+
+// TargetQueue passes edits to Set.ApplyTargets later, in order, and perhaps on another goroutine.
+type TargetQueue interface {
+	QueueTargetEdit(*Set, Edit)
+	// FinishTargetEdits returns once all queued edits are applied. Readers of the set call it concurrently.
+	FinishTargetEdits()
+}
+
+func (s *Set) finishTargets() {
+	if s.targetQueue != nil {
+		s.targetQueue.FinishTargetEdits()
+	}
 }
 
 // Clone returns an independent set that answers only the queries by id and by target, and for the counts.
 func (s *Set) Clone() Set {
+	s.finishTargets()
 	return Set{
 		byID: s.byID.Clone(), byTarget: s.byTarget.Clone(), wide: *s.wide.Copy(), counts: s.counts,
 		boundaries: boundaryIndex{endedCounts: s.boundaries.endedCounts},
@@ -141,6 +157,7 @@ func (s *Set) AppendTargetIDs(ids [][]byte, target Target, class Class) [][]byte
 
 func (s *Set) iterateTargetIDs(target Target, class Class) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
+		s.finishTargets()
 		for key, value := range s.byTarget.Ascend(string(target)) {
 			id, isOfTarget := bytes.CutPrefix(key, []byte(target))
 			if !isOfTarget || Class(value[0]) >= class && !yield(id) {
@@ -173,13 +190,31 @@ type Edit struct {
 // Apply needs an edit whose Old is the saved rule with that id.
 func (s *Set) Apply(edit Edit) {
 	if s.editRule(edit, nil); !edit.KeepsIdentity {
+		s.finishTargets()
 		s.editTargets(edit, nil)
 		s.boundaries.editTables(edit, 0, tableCount)
 	}
 }
 
+// ApplyDeferringTargets is Apply, but leaves the index by target, which a rule write does not read, to queue. All calls need the same queue.
+func (s *Set) ApplyDeferringTargets(edit Edit, queue TargetQueue) {
+	if s.editRule(edit, nil); !edit.KeepsIdentity {
+		s.targetQueue = queue
+		queue.QueueTargetEdit(s, edit)
+		s.boundaries.editTables(edit, 0, tableCount)
+	}
+}
+
+// ApplyTargets is for a TargetQueue, and may run concurrently with any other method.
+func (s *Set) ApplyTargets(edits []Edit) {
+	for _, edit := range edits {
+		s.editTargets(edit, nil)
+	}
+}
+
 // ApplyAll is Apply for each edit, with a goroutine for each index. It iterates edits concurrently.
 func (s *Set) ApplyAll(edits iter.Seq[Edit]) {
+	s.finishTargets()
 	var workers sync.WaitGroup
 	workers.Go(func() {
 		var cursor packed.Cursor

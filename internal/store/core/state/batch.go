@@ -39,7 +39,9 @@ func (s *State) applyRuleBatch(write *wire.Write, token *wire.Token, operations 
 		s.queueHistoryJob(&job)
 	}
 	s.applyRuleEdits(edits)
-	return &wire.WriteResult{Version: s.revision}
+	result := s.slabs.results.takeElement()
+	result.Version = s.revision
+	return result
 }
 
 func (s *State) applyLargeRuleBatch(token *wire.Token, operations []*wire.RuleOperation) *wire.WriteResult {
@@ -98,6 +100,7 @@ func (s *State) recordBatchAudit(trail *audit.Trail, tokenID string, edits []rul
 
 func (s *State) applyRuleEdits(edits []rulebook.Edit) {
 	for index := range edits {
-		s.applyRuleEdit(&edits[index])
+		s.publishRuleEdit(&edits[index])
+		s.rules.Set.ApplyDeferringTargets(edits[index].GetSetEdit(), &s.history)
 	}
 }

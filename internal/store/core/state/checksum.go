@@ -46,19 +46,42 @@ func findMaps(message protoreflect.MessageDescriptor) mapIndex {
 	return index
 }
 
-// checksumWriter hashes an encoded message, and buffers only its incomplete last field.
+// checksumWriter hashes an encoded message, and buffers only its incomplete last field, if that may contain a map.
 type checksumWriter struct {
 	hash    hash.Hash
 	maps    mapIndex
 	pending []byte
+	// plainBytes are missing of a field without maps. The idempotency keys are such a field, of up to 30 MB.
+	plainBytes int
 }
 
 func (w *checksumWriter) Write(data []byte) (int, error) {
-	w.pending = append(w.pending, data...)
-	if hashedBytes := w.hashFields(w.pending, w.maps, true); hashedBytes > 0 {
-		w.pending = append(w.pending[:0], w.pending[hashedBytes:]...)
+	plain := data[:min(len(data), w.plainBytes)]
+	w.hash.Write(plain)
+	w.plainBytes -= len(plain)
+	w.pending = append(w.pending, data[len(plain):]...)
+	rest := w.pending[w.hashFields(w.pending, w.maps, true):]
+	if fieldBytes := w.measurePlainField(rest); fieldBytes > 0 {
+		w.hash.Write(rest)
+		w.plainBytes, rest = fieldBytes-len(rest), nil
+	}
+	if len(rest) < len(w.pending) {
+		w.pending = append(w.pending[:0], rest...)
 	}
 	return len(data), nil
+}
+
+// measurePlainField returns the size of the incomplete field at the start of data, or 0 if that is unknown or it may contain a map.
+func (w *checksumWriter) measurePlainField(data []byte) int {
+	number, wireType, tagBytes := protowire.ConsumeTag(data)
+	if _, hasMap := w.maps[number]; tagBytes < 0 || wireType != protowire.BytesType || hasMap {
+		return 0
+	}
+	contentBytes, lengthBytes := protowire.ConsumeVarint(data[tagBytes:])
+	if lengthBytes < 0 {
+		return 0
+	}
+	return tagBytes + lengthBytes + int(contentBytes)
 }
 
 // isRuleWithoutLabels spares most of a snapshot the search for maps. Its hash is the same.

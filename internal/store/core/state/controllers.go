@@ -29,6 +29,7 @@ func (s *State) applyControllerCommand(command *wire.ControllerCommand) {
 	isRegistration := command.Action == wire.ControllerCommand_ACTION_REGISTER
 	isResumption := command.Action == wire.ControllerCommand_ACTION_RESUME
 	isBalanceStep := command.Action == wire.ControllerCommand_ACTION_BALANCE
+	isShareChange := command.Action == wire.ControllerCommand_ACTION_SET_SHARE
 	switch {
 	case isRegistration && registered == nil:
 		s.fleet.Controllers[id.Name] = &fleet.Controller{ID: id, Address: command.Address, IsDraining: command.IsDraining}
@@ -39,6 +40,8 @@ func (s *State) applyControllerCommand(command *wire.ControllerCommand) {
 	case command.Action == wire.ControllerCommand_ACTION_EXPIRE && registered != nil:
 		delete(s.fleet.Controllers, id.Name)
 	case isBalanceStep && s.CanBalance():
+	case isShareChange && registered != nil:
+		registered.ShareReductionPercent = command.ShareReductionPercent
 	case command.Action == wire.ControllerCommand_ACTION_HAND_OVER && registered != nil:
 		if plan := s.fleet.NewAssignmentPlan(); plan.ReleaseDepots(registered, int(command.MaxMovedChargerCount)) {
 			plan.AssignUnowned()
@@ -50,7 +53,7 @@ func (s *State) applyControllerCommand(command *wire.ControllerCommand) {
 	}
 	plan := s.fleet.NewAssignmentPlan()
 	plan.AssignUnowned()
-	if isRegistration && !command.DefersBalancing || isResumption || isBalanceStep {
+	if isRegistration && !command.DefersBalancing || isResumption || isBalanceStep || isShareChange {
 		plan.BalanceLoads(int(command.MaxMovedChargerCount))
 	}
 	s.executePlan(plan)

@@ -8,8 +8,8 @@ import (
 
 func (s *State) applyDepotWrite(write *wire.DepotWrite) {
 	target := s.fleet.Depots[write.DepotId]
-	if write.EndsEpoch && target != nil && target.Delegation != nil {
-		s.applySiteClosure(target, write)
+	if write.EndsEpoch && target != nil && target.Delegation != nil && write.Epoch == target.Delegation.Epoch {
+		s.applySiteClosure(target)
 		return
 	}
 	if write.EndsEpoch && target != nil && target.Owner != nil && write.Epoch == target.Epoch {
@@ -26,7 +26,7 @@ func (s *State) applyDepotWrite(write *wire.DepotWrite) {
 			target.StepFreeSumCeilings = write.StepFreeSumCeilings
 		}
 	}
-	s.totals.ApplyBudgetReport(target, s.totals.BoundSiteReport(target, write.BudgetReport))
+	s.totals.ApplyBudgetReport(target, s.totals.BoundSiteReport(target, write))
 	target.ExpireReadings(write)
 	s.recordChargerEvidence(target, write.Records)
 	s.applyCapReport(target, write.CapReport)
@@ -48,7 +48,7 @@ func (s *State) applyDepotWrite(write *wire.DepotWrite) {
 		*stored = next
 		target.WriteBinding(s.removeVersion4Billing(written))
 	}
-	update := target.NewUpdate()
+	update := s.slabs.newUpdate(target)
 	update.CommittedWriteNumber = write.Number
 	s.effects.addDepotUpdate(target.Owner, update)
 	if len(loweredIndexes) > 0 && !s.isReplaying(migrate.UnloweredForeignRecords) {

@@ -118,8 +118,9 @@ func (e *Effects) ExtendHash(previous, revision uint64) uint64 {
 	}
 	var sum uint64
 	for _, output := range e.sessions {
+		nameHash := hashString(output.controller.Name)
 		for _, update := range output.update.Depots {
-			sum += uint64(hashString(output.controller.Name).mix(hashDepotUpdate(update)))
+			sum += uint64(nameHash.mix(hashDepotUpdate(update)))
 		}
 	}
 	for _, update := range e.wideUpdates {

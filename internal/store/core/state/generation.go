@@ -73,7 +73,7 @@ func (s *State) startGeneration(completeUnixMicros, unixMicros int64, adminToken
 	s.access.TicketSeed = nil
 	if mayLackWrites {
 		s.access.DisableTokens()
-		s.withdrawOCPPSetups()
+		s.withdrawOCPPSetups(uint64(unixMicros))
 		s.holdAllDepots()
 	}
 	s.access.Tokens[adminToken.Id] = adminToken

@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/audit"
@@ -12,8 +13,8 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
-// No decision about a rule write or a depot write depends on the audit trail or the cap log. So these writes only queue a job,
-// and another goroutine runs the jobs of a large group while the next one is applied. Every other use of the two first
+// No decision about a rule write or a depot write depends on the audit trail, the cap log or the rules' index by target. So these writes
+// only queue a job, and another goroutine runs the jobs of a large group while the next one is applied. Every other use of the three first
 // finishes all jobs, in order, so the state does not depend on who ran them. See journal/store-density.md.
 
 const (
@@ -34,10 +35,19 @@ type history struct {
 	openIndex int
 	// finished is closed once all batches but the open one have run. It is nil before the first.
 	finished chan struct{}
+	// finishMutex is a pointer, since a State is copied.
+	finishMutex *sync.Mutex
+}
+
+func newHistory(trail audit.Trail, capLog caplog.Log) history {
+	return history{trail: trail, capLog: capLog, finishMutex: new(sync.Mutex)}
 }
 
 type historyBatch struct {
 	jobs []historyJob
+	// targetEdits are for rules. Their order among the jobs does not matter.
+	targetEdits []ruleset.Edit
+	rules       *ruleset.Set
 	// arena has the encoded rules of jobs, once the batch is closed.
 	arena    ruleset.Arena
 	ruleIDs  []string
@@ -103,7 +113,19 @@ func (h *history) isCapLogStarted() bool {
 }
 
 func (h *history) hasOpenJobs() bool {
-	return len(h.batches[h.openIndex].jobs) > 0
+	open := &h.batches[h.openIndex]
+	return len(open.jobs)+len(open.targetEdits) > 0
+}
+
+// QueueTargetEdit implements ruleset.TargetQueue.
+func (h *history) QueueTargetEdit(rules *ruleset.Set, edit ruleset.Edit) {
+	open := &h.batches[h.openIndex]
+	open.rules, open.targetEdits = rules, append(open.targetEdits, edit)
+}
+
+// FinishTargetEdits implements ruleset.TargetQueue.
+func (h *history) FinishTargetEdits() {
+	h.finishJobs()
 }
 
 func (s *State) queueHistoryJob(job *historyJob) {
@@ -112,7 +134,10 @@ func (s *State) queueHistoryJob(job *historyJob) {
 	open.jobs = append(open.jobs, *job)
 }
 
+// finishJobs may be called by several goroutines at once, such as the workers of a takeover.
 func (h *history) finishJobs() {
+	h.finishMutex.Lock()
+	defer h.finishMutex.Unlock()
 	waitForBatch(h.finished)
 	if h.hasOpenJobs() {
 		h.runJobs(&h.batches[h.openIndex])
@@ -128,7 +153,7 @@ func waitForBatch(finished chan struct{}) {
 // closeBatch runs the open jobs or starts them. It may exchange arena, which they refer to, for an unused one.
 func (h *history) closeBatch(arena *ruleset.Arena) {
 	closed := &h.batches[h.openIndex]
-	if len(closed.jobs) == 0 {
+	if !h.hasOpenJobs() {
 		return
 	}
 	if len(closed.jobs) < minBackgroundJobCount && !h.isRunning() {
@@ -174,7 +199,11 @@ func (h *history) runJobs(batch *historyBatch) {
 		}
 		job.stamp.recordRuleAudit(&h.trail, job.tokenID, getRuleAction(&job.edit), &job.edit)
 	}
+	if len(batch.targetEdits) > 0 {
+		batch.rules.ApplyTargets(batch.targetEdits)
+	}
 	clear(batch.jobs)
 	clear(batch.ruleIDs)
-	batch.jobs, batch.ruleIDs = batch.jobs[:0], batch.ruleIDs[:0]
+	clear(batch.targetEdits)
+	batch.jobs, batch.ruleIDs, batch.targetEdits = batch.jobs[:0], batch.ruleIDs[:0], batch.targetEdits[:0]
 }

@@ -31,7 +31,7 @@ func (s *State) applyKeyedWrite(prepared *wire.ClientWrite) *wire.WriteResult {
 		}
 	}
 	refusalKey := deriveRefusalKey(key, prepared)
-	refused := s.keys.FindRecord(call, refusalKey)
+	refused := s.keys.FindRefusal(call, refusalKey)
 	if refused != nil && !s.canRepeatRefusedWrite(write, caller, refused) {
 		return &wire.WriteResult{Refusal: s.repeatRefusal(prepared, caller)}
 	}

@@ -15,7 +15,8 @@ type ControllerID = fleet.ControllerID
 func (s *State) copyShallow() *State {
 	s.history.finishJobs()
 	copied := *s
-	copied.history, copied.resolver, copied.lookups = history{trail: s.history.trail, capLog: s.history.capLog}, rulebook.Resolver{}, lookupKeys{}
+	copied.history, copied.resolver, copied.lookups = newHistory(s.history.trail, s.history.capLog), rulebook.Resolver{}, lookupKeys{}
+	copied.slabs, copied.reusedUpdates = effectSlabs{}, nil
 	copied.linkParts()
 	return &copied
 }

@@ -33,6 +33,7 @@ const (
 	writesPerEntry       = 10
 	depotWritesPerEntry  = 3
 	recordsPerDepotWrite = 10
+	changesPerSnapshot   = 200_000
 )
 
 func newPeakSource(b *testing.B, depotCount int) *peakSource {
@@ -126,6 +127,9 @@ func (s *peakSource) applyChanges(b *testing.B, changeCount int) (decodeTime, ap
 		if s.writeNumber%50_000 == 0 {
 			confirmAllFacts(current)
 		}
+		if s.writeNumber%changesPerSnapshot == 0 {
+			applyTime += measureDuration(func() { current.TakeSnapshot() })
+		}
 	}
 	return decodeTime, applyTime
 }
@@ -133,9 +137,9 @@ func (s *peakSource) applyChanges(b *testing.B, changeCount int) (decodeTime, ap
 // BenchmarkTenTimesTheFleet applies peak to 600,000 chargers whose tables of idempotency keys are full. It then times a
 // garbage collection, a snapshot, a checksum and the load of that snapshot.
 func BenchmarkTenTimesTheFleet(b *testing.B) {
-	depotCount, changeCount := benchsize.Select(4000, 40), benchsize.Select(300_000, 2_000)
+	depotCount, changeCount := benchsize.Select(4000, 40), benchsize.Select(400_000, 2_000)
 	source := newPeakSource(b, depotCount)
-	source.applyChanges(b, 3*changeCount)
+	source.applyChanges(b, 2*changeCount)
 	var decodeTime, applyTime time.Duration
 	for b.Loop() {
 		decodeTime, applyTime = source.applyChanges(b, changeCount)

@@ -24,6 +24,9 @@ const (
 	MaxIdempotencyKeyBytes = 256
 )
 
+// usualEncodingBytes stay on the stack.
+const usualEncodingBytes = 256
+
 var errNoChange = invalid.Errorf("change", "", "is missing or of an unknown kind")
 
 // PrepareWrite checks all of write that does not depend on the state, and takes
@@ -38,8 +41,8 @@ func PrepareWrite(write *wire.Write) (*wire.ClientWrite, *wire.Refusal) {
 	if write.IdempotencyKey == "" || write.DryRun {
 		return prepared, nil
 	}
-	key := sha256.Sum256([]byte(write.TokenId + "\x00" + write.IdempotencyKey))
-	prepared.KeyHash = key[:idempotency.KeyBytes]
+	key := sha256.Sum256(append(append(append(make([]byte, 0, usualEncodingBytes), write.TokenId...), 0), write.IdempotencyKey...))
+	prepared.KeyHash = slices.Clone(key[:idempotency.KeyBytes])
 	var err error
 	if prepared.BodyHash, err = hashChange(write); err != nil {
 		return nil, refusals.ConvertError(err)
@@ -55,14 +58,21 @@ func PrepareWrite(write *wire.Write) (*wire.ClientWrite, *wire.Refusal) {
 }
 
 func hashChange(write *wire.Write) (uint64, error) {
-	body, err := encodeChange(write)
+	body, err := encodeChange(make([]byte, 0, usualEncodingBytes), write)
 	hash := sha256.Sum256(body)
 	return binary.BigEndian.Uint64(hash[:]), err
 }
 
 // encodeChange returns the same bytes for equal changes. The generated encoder is
-// faster, but writes labels in random order.
-func encodeChange(write *wire.Write) ([]byte, error) {
+// faster, but writes labels in random order. The result may be in buffer.
+func encodeChange(buffer []byte, write *wire.Write) ([]byte, error) {
+	hasLabelScope := func(operation *wire.RuleOperation) bool { return len(operation.Rule.GetScope().GetLabels()) > 0 }
+	if change, isRules := write.Change.(*wire.Write_Rules); isRules && change.Rules != nil && !slices.ContainsFunc(change.Rules.Operations, hasLabelScope) {
+		sizeBytes := change.SizeVT()
+		buffer = slices.Grow(buffer, sizeBytes)[:sizeBytes]
+		_, err := change.MarshalToSizedBufferVT(buffer)
+		return buffer, err
+	}
 	if requestHash := write.GetTopology().GetRequestSha256(); len(requestHash) > 0 {
 		return requestHash, nil
 	}
@@ -73,10 +83,6 @@ func encodeChange(write *wire.Write) ([]byte, error) {
 	if reading := write.GetReading(); reading.GetEstimate() != nil { // Each transmission of a request gets its own.
 		reading = reading.CloneVT()
 		reading.Estimate, change.Change = nil, &wire.Write_Reading{Reading: reading}
-	}
-	hasLabelScope := func(operation *wire.RuleOperation) bool { return len(operation.Rule.GetScope().GetLabels()) > 0 }
-	if batch := write.GetRules(); batch != nil && !slices.ContainsFunc(batch.Operations, hasLabelScope) {
-		return change.MarshalVT()
 	}
 	return proto.MarshalOptions{Deterministic: true}.Marshal(change)
 }

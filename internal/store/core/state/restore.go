@@ -125,6 +125,7 @@ func restore(snapshot *wire.Snapshot, loadDepots func() ([]restoredDepot, error)
 	for _, entry := range snapshot.Controllers {
 		s.fleet.Controllers[entry.Name] = &fleet.Controller{
 			ID: ControllerID{Name: entry.Name, Incarnation: entry.Incarnation}, Address: entry.Address, IsDraining: entry.Draining, Site: entry.Site,
+			ShareReductionPercent: entry.ShareReductionPercent,
 		}
 	}
 	s.fleet.DepotWork = snapshot.DepotWork.GetChangeCounts()

@@ -91,6 +91,10 @@ func (s *State) holdEditedDepots(plan *fleet.TopologyPlan) {
 		var arrivingIDs []string
 		for _, charger := range edit.NewConfig.GetChargers() {
 			home := s.fleet.Chargers.GetCharger(charger.Id).CountingDepot
+			// A verified depot may still be held for another. Neither its evidence nor its attestation covers an added charger.
+			if home == nil && s.getHold(edit.ID).GetIsVerified() {
+				s.putHold(&wire.RestoreHold{DepotId: edit.ID})
+			}
 			if home == nil || home.ID == edit.ID {
 				continue
 			}

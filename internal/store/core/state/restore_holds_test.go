@@ -391,3 +391,18 @@ func TestVerifiedDepotWaitsForASilentChargerThatMovesThereBeforeItsRelease(t *te
 	h.requireSaved(newAttestWrite("north"))
 	assert.Equal(t, []string{"south"}, h.listUnconfirmedDepots())
 }
+
+func TestVerifiedDepotWaitsForAChargerThatIsAddedBeforeItsRelease(t *testing.T) {
+	h := newTotalHarness(t)
+	h.restoreAfter(func() {})
+	h.requireSaved(newConfirmWrite("recovery"))
+	h.answerChargers("north", "n1", "n2")
+	h.requireSaved(withRecoveryToken(allowLoosening(newTopologyWrite(nil, newDepot("north", "n1", "n2", "added")))))
+
+	h.requireSaved(newAttestWrite("south"))
+
+	require.Equal(t, []string{"north", "south"}, h.listUnconfirmedDepots())
+	assert.Equal(t, []string{"added"}, h.readReview().Depots[0].SilentChargerIds)
+	h.answerChargers("north", "added")
+	assert.Empty(t, h.listUnconfirmedDepots())
+}

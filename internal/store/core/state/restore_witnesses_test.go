@@ -1,12 +1,14 @@
 package state_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 // newWitness describes an epoch that the latest restore has lost. Each charger has the device with its own id.
@@ -164,4 +166,27 @@ func TestLateWitnessMissesNoDrainedDeviceWhoseIDIsReused(t *testing.T) {
 
 		assert.Equal(t, test.expectsHold, len(h.listUnconfirmedDepots()) > 0, "%+v", test)
 	}
+}
+
+func TestLateWitnessMissesNoChargerThatHasDrainedBeforeASecondRestore(t *testing.T) {
+	h := newFleetHarness(t)
+	h.writeRecord("north", "n2", &wire.ChargerRecord{DeviceId: []byte("n2")})
+	h.restoreAfter(func() {})
+	witness := h.newWitness("north", "n2")
+	h.writeRecord("north", "n2", &wire.ChargerRecord{LimitCeilingAmps: 16, Responsive: true})
+	h.requireSaved(withRecoveryToken(allowLoosening(newTopologyWrite(nil, newDepot("north", "n1")))))
+	h.writeRecord("north", "n2", &wire.ChargerRecord{Responsive: true})
+	h.restoreAfter(func() {})
+	h.answerChargers("north", "n1")
+	h.answerChargers("south", "s1")
+	h.requireSaved(newConfirmWrite("recovery"))
+	require.Empty(t, h.listUnconfirmedDepots())
+
+	h.applyWitness(witness)
+
+	var failure error
+	if heldIDs := h.listUnconfirmedDepots(); len(heldIDs) > 0 {
+		failure = fmt.Errorf("the depots %v are held again", heldIDs)
+	}
+	knownbug.ExpectFailure(t, "second-restore-forgets-drain", "held again", failure)
 }

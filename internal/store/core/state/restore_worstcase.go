@@ -60,6 +60,7 @@ func (s *State) assumeLostGeneration() {
 		waiting := fleet.IndexChargers(layout.Config)
 		for index, slot := range layout.Slots {
 			records[index].AssumeLostGrants(slot.Charger)
+			records[index].AssumeLostSteps()
 			if layout.Slots[index].MayRepeatLostDrain = slot.IsDraining; !slot.IsDraining {
 				delete(waiting, slot.Charger.Id)
 			}
@@ -76,7 +77,7 @@ func (s *State) assumeLostGeneration() {
 
 // withdrawOCPPSetups makes each OCPP charger count at its hardware maximum until a new setup, because
 // the restore may have lost the evidence against its profiles.
-func (s *State) withdrawOCPPSetups() {
+func (s *State) withdrawOCPPSetups(nextEpoch uint64) {
 	for _, depot := range s.fleet.SortedDepots {
 		for index, slot := range depot.DecodeLayout().Slots {
 			if slot.Charger.Ocpp == nil || !depot.Records[index].IsConfigured {
@@ -86,6 +87,7 @@ func (s *State) withdrawOCPPSetups() {
 			// A cap may rely on its profiles, and a failed write may have deleted either of them (O6).
 			deviceState.MayHaveBeenSetUp, deviceState.Handover = true, cmp.Or(deviceState.Handover, &chargerpb.OcppHandover{})
 			deviceState.Handover.IsGuardUnconfirmed, deviceState.Handover.MayLackLease = true, true
+			deviceState.Handover.ProfileDoubtEpoch = nextEpoch
 			stored := &depot.GetWritableRecords()[index]
 			stored.IsConfigured, stored.LimitCeilingAmps = false, max(stored.LimitCeilingAmps, slot.Charger.HardwareMaxAmps)
 			stored.FallbackCeilingAmps = stored.LimitCeilingAmps

@@ -1,9 +1,6 @@
 package state
 
-import (
-	"github.com/veltra-depots/ampgrant/internal/store/core/fleet"
-	"github.com/veltra-depots/ampgrant/internal/store/core/rulebook"
-)
+import "github.com/veltra-depots/ampgrant/internal/store/core/rulebook"
 
 func (s *State) applyRuleEdit(edit *rulebook.Edit) {
 	s.publishRuleEdit(edit)
@@ -16,10 +13,9 @@ func (s *State) publishRuleEdit(edit *rulebook.Edit) {
 	if edit.IsWide {
 		s.recordWideEdit(oldRule.Rule, newRule.Rule)
 	}
-	var oldBuffer, newBuffer [1]*fleet.Depot
-	newDepots := s.rules.AppendInformedDepots(newBuffer[:0], newRule)
+	newDepots := s.rules.AppendInformedDepots(s.slabs.newDepots[:0], newRule)
 	if !edit.IsUpdate {
-		for _, depot := range rulebook.SubtractDepots(s.rules.AppendInformedDepots(oldBuffer[:0], oldRule), newDepots) {
+		for _, depot := range rulebook.SubtractDepots(s.rules.AppendInformedDepots(s.slabs.oldDepots[:0], oldRule), newDepots) {
 			s.addRuleToUpdate(s.recordRuleChange(depot), oldRule.Rule, rulebook.PhaseAbsent)
 		}
 	}

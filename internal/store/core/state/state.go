@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/access"
 	"github.com/veltra-depots/ampgrant/internal/store/core/audit"
@@ -54,9 +56,11 @@ type State struct {
 	effects *Effects
 	// updatedDepots lists the depots whose LatestRuleUpdate that entry has set.
 	updatedDepots []*fleet.Depot
-	// These two are scratch space, which a View must not share.
-	resolver rulebook.Resolver
-	lookups  lookupKeys
+	// These four are scratch space, which a View must not share.
+	resolver      rulebook.Resolver
+	lookups       lookupKeys
+	slabs         effectSlabs
+	reusedUpdates []wire.DepotUpdate
 	// isCanceled is set in a View.
 	isCanceled func() bool
 }
@@ -70,7 +74,7 @@ func New(tokens []*wire.Token) *State {
 		access:           access.NewTable(tokens),
 		clients:          clientTable{clients: map[uint64]*client{}},
 		keys:             idempotency.NewTables(),
-		history:          history{trail: audit.NewTrail(), capLog: caplog.New()},
+		history:          newHistory(audit.NewTrail(), caplog.New()),
 	}
 	state.linkParts()
 	return state
@@ -87,7 +91,8 @@ func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
 // each, which may use no method of s but GetRevision.
 func (s *State) ApplyGroup(entries []*wire.Entry, handleEffects func(*Effects)) error {
 	defer s.history.closeBatch(&s.resolver.Arena)
-	s.prefetchLookups(entries)
+	s.startPrefetching(entries)
+	defer s.stopPrefetching()
 	for _, entry := range entries {
 		effects, err := s.applyEntry(entry)
 		if err != nil {
@@ -98,11 +103,24 @@ func (s *State) ApplyGroup(entries []*wire.Entry, handleEffects func(*Effects)) 
 	return nil
 }
 
+// ReplayGroup is ApplyGroup for a caller that uses no DepotUpdate after the call, whose memory is then reused.
+func (s *State) ReplayGroup(entries []*wire.Entry, handleEffects func(*Effects)) error {
+	count := 0
+	for _, entry := range entries {
+		count += len(entry.Writes) + len(entry.DepotWrites)
+	}
+	s.reusedUpdates = slices.Grow(s.reusedUpdates, min(count, maxPrefetchedCount))
+	s.slabs.updates = s.reusedUpdates[:min(count, maxPrefetchedCount)]
+	defer clear(s.slabs.updates)
+	return s.ApplyGroup(entries, handleEffects)
+}
+
 func (s *State) applyEntry(entry *wire.Entry) (*Effects, error) {
 	if err := checkEntry(entry); err != nil {
 		return nil, err
 	}
 	effects := &Effects{Results: make([]*wire.WriteResult, len(entry.Writes))}
+	effects.expectedUpdateCount = min(len(entry.Writes)+len(entry.DepotWrites), prefetchedWriteCount)
 	s.effects = effects
 	previousVersion := s.fleet.ClusterVersion
 	s.raiseClusterVersion(entry.FormatVersion)
@@ -118,9 +136,13 @@ func (s *State) applyEntry(entry *wire.Entry) (*Effects, error) {
 	s.applyDivergence(entry.DivergedMemberNames)
 	previousRevision := s.revision
 	for index, write := range entry.Writes {
+		s.prefetchWrites()
 		effects.Results[index] = s.applyClientWrite(write)
 	}
-	for _, write := range entry.DepotWrites {
+	for index, write := range entry.DepotWrites {
+		if index%prefetchedDepotWriteCount == 0 {
+			s.prefetchDepotWrites(entry.DepotWrites[index:])
+		}
 		s.applyDepotWrite(write)
 	}
 	for _, command := range entry.ControllerCommands {

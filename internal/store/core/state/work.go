@@ -19,6 +19,11 @@ func (s *State) HasOverloadedController() bool {
 	return s.fleet.NewAssignmentPlan().IsOverloaded()
 }
 
+// FindShareChange returns the ACTION_SET_SHARE that the controllers' CPU calls for, or nil. It is read-only.
+func (s *State) FindShareChange(usages map[ControllerID]fleet.CPUUsage) *wire.ControllerCommand {
+	return s.fleet.NewAssignmentPlan().FindShareChange(usages)
+}
+
 // applyDepotWork replaces Fleet.DepotWork, which snapshots share.
 func (s *State) applyDepotWork(work *wire.DepotWork) {
 	averages := map[string]uint32{}

@@ -61,3 +61,20 @@ func TestDepotsMoveUntilTheWorkIsEven(t *testing.T) {
 	assert.Equal(t, revision, h.state.GetRevision(), "no further depot moves")
 	assert.False(t, h.state.HasDepotWork())
 }
+
+func TestTakeoverFollowsTheSharesAlsoAfterASnapshot(t *testing.T) {
+	h := newHarness(t)
+	h.putDepots(newFleet(100, 5)...)
+	a, b := h.connectController("a", 1), h.connectController("b", 1)
+	h.connectController("c", 1)
+	h.applyEntry(&wire.Entry{ControllerCommands: []*wire.ControllerCommand{
+		{Action: wire.ControllerCommand_ACTION_SET_SHARE, Name: "b", Incarnation: 1, ShareReductionPercent: 75},
+		{Action: wire.ControllerCommand_ACTION_SET_SHARE, Name: "a", Incarnation: 2, ShareReductionPercent: 90},
+	}})
+	assert.InDelta(t, 11, len(b.depots), 1)
+	assert.Equal(t, h.state.ListControllers(), restoreCopy(t, h.state.TakeSnapshot()).ListControllers())
+
+	h.applyEntry(&wire.Entry{ControllerCommands: []*wire.ControllerCommand{{Action: wire.ControllerCommand_ACTION_EXPIRE, Name: "c", Incarnation: 1}}})
+	assert.InDelta(t, 80, len(a.depots), 1)
+	assert.InDelta(t, 20, len(b.depots), 1)
+}

@@ -29,7 +29,12 @@ func getLowestAmps(r *fleet.Record, slot fleet.SlotLoad) int32 {
 	return min(max(r.DemandMinAmps, int32(slot.MinAmps)), r.TargetAmps)
 }
 
+// getSilentFallbackAmps returns what a silent charger is known to keep after its lease.
 func getSilentFallbackAmps(r *fleet.Record, slot fleet.SlotLoad) int32 {
+	// A delegated record has the highest fallback that a site may grant, whatever it has granted (D2).
+	if r.IsDelegated && !r.IsOverdrawing {
+		return min(getSilentAmps(r, slot), r.FallbackCeilingAmps, r.TargetAmps)
+	}
 	return min(getSilentAmps(r, slot), r.FallbackCeilingAmps)
 }
 

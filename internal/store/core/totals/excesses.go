@@ -41,9 +41,9 @@ func (v *Divider) recordTotalExcesses() {
 	}
 }
 
-// isLoadUnknown reports whether the depot of an active budget has not reported, has had its report clamped, is held, or cannot know its own voltage and base load.
+// isLoadUnknown reports whether the depot of an active budget has not reported, has an unproven report, is held, or cannot know its own voltage and base load.
 func (v *Divider) isLoadUnknown(budget *wire.Budget) bool {
-	return !budget.IsScheduled && (budget.ReportedVersion == 0 || budget.IsClamped || v.Host.GetHold(budget.DepotId) != nil || !v.Fleet.IsReplaying(migrate.HistoryInState) && v.Fleet.Depots[budget.DepotId].Loads.IsPlaceholder)
+	return !budget.IsScheduled && (budget.ReportedVersion == 0 || budget.IsUnproven || v.Host.GetHold(budget.DepotId) != nil || !v.Fleet.IsReplaying(migrate.HistoryInState) && v.Fleet.Depots[budget.DepotId].Loads.IsPlaceholder)
 }
 
 // recordUsageRise precedes the application of usage to budget. A wire.LoadRise may date the same rise earlier.

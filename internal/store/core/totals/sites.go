@@ -1,17 +1,25 @@
 package totals
 
 import (
+	"slices"
+
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/fleet"
 )
 
-// BoundSiteReport returns report, which may be nil, with each current of a site's limited to the depot's rating, or to what the depot holds already.
-func (v *Divider) BoundSiteReport(d *fleet.Depot, report *wire.BudgetReport) *wire.BudgetReport {
+// BoundSiteReport returns the budget report of write, which may be nil. Each current in a site's is limited
+// to what the store's own data makes possible, or to what the depot holds already (D12).
+func (v *Divider) BoundSiteReport(d *fleet.Depot, write *wire.DepotWrite) *wire.BudgetReport {
+	report := write.BudgetReport
 	if report == nil || !d.Owner.IsSite() || d.Summary == nil {
 		return report
 	}
 	report = report.CloneVT()
-	highestAmps := d.Summary.RatingAmps
+	possibleAmps := d.Summary.RatingAmps
+	if slices.ContainsFunc(report.Usages, func(usage *wire.BudgetUsage) bool { return usage.HeldAmps > possibleAmps }) {
+		possibleAmps = max(possibleAmps, d.ComputeWorstCaseBaseLoad()) + d.SumUncontrolledAmps(write.Records)
+	}
+	highestAmps := possibleAmps
 	clamp := func(maxAmps int32, currents ...*int32) {
 		for _, amps := range currents {
 			if amps != nil {
@@ -21,7 +29,7 @@ func (v *Divider) BoundSiteReport(d *fleet.Depot, report *wire.BudgetReport) *wi
 	}
 	for _, usage := range report.Usages {
 		// A lowered rating may not hold yet.
-		maxAmps := max(d.Summary.RatingAmps, v.Table.findTotal(usage.RuleId).FindBudget(d.ID).GetHeldAmps())
+		maxAmps := max(possibleAmps, v.Table.findTotal(usage.RuleId).FindBudget(d.ID).GetHeldAmps())
 		usage.IsClamped = usage.HeldAmps > maxAmps
 		clamp(maxAmps, &usage.HeldAmps, &usage.FixedAmps, &usage.BaseLoadAmps, &usage.MaxBaseLoadAmps)
 		highestAmps = max(highestAmps, maxAmps)
@@ -39,6 +47,16 @@ func (v *Divider) RenewSiteBudgets(d *fleet.Depot) {
 	for _, total := range v.Table.List {
 		if budget := total.FindBudget(d.ID); budget != nil && total.Rule.Daily != nil {
 			budget.Version, budget.RaisedVersion, budget.ReportedVersion = 0, *v.Revision+1, 0
+		}
+	}
+}
+
+// withdrawReports keeps the depot's totals from reading enforced or secured until its site reports again (D9).
+func (v *Divider) withdrawReports(depotID string) {
+	for _, total := range v.Table.List {
+		if budget := total.FindBudget(depotID); budget != nil && !budget.IsUnproven {
+			budget.IsUnproven = true
+			v.Table.scheduleDivision()
 		}
 	}
 }

@@ -252,6 +252,10 @@ func (v *Divider) ApplyBudgetReport(depot *fleet.Depot, report *wire.BudgetRepor
 	if depot.Summary == nil && len(v.Table.List) > 0 {
 		v.Table.scheduleDivision() // A removed depot counts at its ceilings.
 	}
+	if report.GetIsWithdrawal() {
+		v.withdrawReports(depot.ID)
+		return
+	}
 	// An owner that cannot measure its budgets yet reports only its demand.
 	hasBudget := report != nil && len(report.Usages) == 0 && !v.Fleet.IsReplaying(migrate.FirstDivision)
 	for _, usage := range report.GetUsages() {
@@ -278,9 +282,9 @@ func (v *Divider) applyBudgetUsage(depot *fleet.Depot, budget *wire.Budget, usag
 	if hasRisen {
 		budget.HeldAmps = usage.HeldAmps
 	}
-	wasClamped := budget.IsClamped
-	budget.IsClamped = usage.IsClamped || wasClamped && usage.Version < budget.RaisedVersion
-	hasRisen = hasRisen || budget.IsClamped != wasClamped
+	wasUnproven := budget.IsUnproven
+	budget.IsUnproven = usage.IsClamped || wasUnproven && usage.Version < budget.RaisedVersion
+	hasRisen = hasRisen || budget.IsUnproven != wasUnproven
 	// The value of a late report may be that of the present budget, and yet the owner
 	// has been allowed more in between.
 	if usage.Version < budget.RaisedVersion {

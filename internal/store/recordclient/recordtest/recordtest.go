@@ -32,6 +32,9 @@ var leaseTime = time.Unix(0, 0)
 
 // Store is safe for concurrent use.
 type Store struct {
+	// ReadClock dates the commands. It is time.Now unless a test replaces it before the first one.
+	ReadClock func() time.Time
+
 	mutex       sync.Mutex
 	data        kv.Memory
 	index       *outbox.Index
@@ -45,7 +48,7 @@ type Store struct {
 
 // NewStore returns an empty store.
 func NewStore() *Store {
-	s := &Store{leases: outbox.NewLeaseTable(leaseTime), quotaBytes: outbox.DefaultQuotaBytes}
+	s := &Store{ReadClock: time.Now, leases: outbox.NewLeaseTable(leaseTime), quotaBytes: outbox.DefaultQuotaBytes}
 	s.index = requireValue(outbox.LoadIndex(&s.data))
 	return s
 }
@@ -103,7 +106,7 @@ func (s *Store) applyLocked(command *wire.RecordCommand) *wire.RecordResult {
 	command = command.CloneVT()
 	s.index.PrepareCommand(command.GetBilling(), s.leases, leaseTime)
 	effects := requireValue(recordstate.Apply(&s.data, &wire.RecordEntry{
-		FormatVersion: recordstate.FormatVersion, UnixMicros: time.Now().UnixMicro(), BillingQuotaBytes: s.quotaBytes, Commands: []*wire.RecordCommand{command},
+		FormatVersion: recordstate.FormatVersion, UnixMicros: s.ReadClock().UnixMicro(), BillingQuotaBytes: s.quotaBytes, Commands: []*wire.RecordCommand{command},
 	}))
 	for _, billing := range effects.Billing {
 		s.index.Update(billing)

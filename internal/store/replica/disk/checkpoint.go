@@ -17,8 +17,14 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
 )
 
-// walHeaderBytes is well above the size of the records in a new WAL.
-const walHeaderBytes = 4096
+const (
+	// walHeaderBytes is well above the size of the records in a new WAL.
+	walHeaderBytes = 4096
+	// prefillWriteBytes becomes the size of the page cache's folios. Each fsync visits all blocks of a dirty folio.
+	prefillWriteBytes = 32 << 10
+	// Above maxPrefilledCommitBytes, the zeros of a group commit cost more than the metadata of its fsync.
+	maxPrefilledCommitBytes = 64 << 10
+)
 
 // checkpoint is the log that follows a stored snapshot.
 type checkpoint struct {
@@ -39,8 +45,15 @@ func (d *Directory) SaveSnapshot(header *replicapb.SnapshotHeader, serialize fun
 	if err != nil {
 		return 0, err
 	}
-	// The next WAL will probably grow as large as the active one.
-	return sizeBytes, d.addCheckpoint(header.GetLast(), temporaryPath, d.activeBytes.Load())
+	return sizeBytes, d.addCheckpoint(header.GetLast(), temporaryPath, d.getPrefillBytes())
+}
+
+// getPrefillBytes assumes that the next WAL will be written like the active one.
+func (d *Directory) getPrefillBytes() int64 {
+	if sizeBytes := d.activeBytes.Load(); sizeBytes <= maxPrefilledCommitBytes*d.activeWriteCount.Load() {
+		return sizeBytes
+	}
+	return 0
 }
 
 // CopyEntries appends committed entries to the log of the inactive checkpoint at
@@ -209,10 +222,12 @@ func (d *Directory) prefillWAL(index uint64, sizeBytes int64) error {
 	if err != nil {
 		return err
 	}
-	zeros := make([]byte, syncIntervalBytes)
+	zeros := make([]byte, prefillWriteBytes)
 	endOffset := min(sizeBytes, wal.SegmentSizeBytes-syncIntervalBytes)
-	for offset := int64(walHeaderBytes); offset < endOffset && err == nil; offset += syncIntervalBytes {
-		if _, err = file.WriteAt(zeros, offset); err == nil {
+	for offset := int64(walHeaderBytes); offset < endOffset && err == nil; {
+		byteCount := prefillWriteBytes - offset%prefillWriteBytes
+		_, err = file.WriteAt(zeros[:byteCount], offset)
+		if offset += byteCount; err == nil && (offset%syncIntervalBytes == 0 || offset >= endOffset) {
 			err = fileutil.Fdatasync(file)
 		}
 	}

@@ -62,7 +62,9 @@ type Directory struct {
 	hardState *raftpb.HardState
 	// activeBytes is about how much this process has written to active.
 	activeBytes atomic.Int64
-	reserve     reserve
+	// activeWriteCount counts the group commits to active.
+	activeWriteCount atomic.Int64
+	reserve          reserve
 
 	mutex sync.Mutex
 	// checkpoints is by the index of the snapshot.
@@ -150,6 +152,7 @@ func (d *Directory) Write(write *consensus.Write) error {
 			return fmt.Errorf("no snapshot is stored at index %d", write.SnapshotIndex)
 		}
 		d.activeBytes.Store(int64(d.active.copiedBytes))
+		d.activeWriteCount.Store(0)
 		entries = entries[d.active.copiedCount:]
 	}
 	if write.HardState == nil {
@@ -169,6 +172,7 @@ func (d *Directory) Write(write *consensus.Write) error {
 func (d *Directory) writeLog(hardState *raftpb.HardState, entries []*raftpb.Entry) error {
 	isSyncedBySave := raft.MustSync(hardState, d.hardState, len(entries))
 	d.hardState = hardState
+	d.activeWriteCount.Add(1)
 	for _, entry := range entries {
 		d.activeBytes.Add(int64(len(entry.GetData()) + recordOverheadBytes))
 	}

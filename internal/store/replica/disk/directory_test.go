@@ -263,6 +263,15 @@ func TestCopiedEntriesCountTowardTheNextPrefill(t *testing.T) {
 	assert.Equal(t, activeBytes[0], activeBytes[1])
 }
 
+func TestLogOfLargeCommitsIsNotPrefilled(t *testing.T) {
+	d := createDirectory(t)
+	assert.Positive(t, d.getPrefillBytes())
+	entries := buildEntries(1, 6, 6)
+	entries[0].Data = make([]byte, 16*maxPrefilledCommitBytes)
+	require.NoError(t, d.Write(&consensus.Write{Entries: entries, HardState: buildHardState(1, 5)}))
+	assert.Zero(t, d.getPrefillBytes())
+}
+
 func TestNoFlippedBitChangesTheIdentity(t *testing.T) {
 	d := createDirectory(t)
 	expected, err := d.readIdentity()

@@ -58,6 +58,17 @@ func (v Version) NewSettingRead(s Setting) Call {
 	}{s.newVariableData(nil)})
 }
 
+// NewAvailabilityQuery reads the AvailabilityState of an EVSE, in OCPP 2.0.1.
+func NewAvailabilityQuery(evseID int32) Call {
+	payload := appendInteger(nil, `{"getVariableData":[{"component":{"name":"EVSE","evse":{"id":`, int64(evseID))
+	return Call{"GetVariables", append(payload, `}},"variable":{"name":"AvailabilityState"}}]}`...)}
+}
+
+// ParseAvailability reads the reply to NewAvailabilityQuery. It returns "" if that has no value.
+func ParseAvailability(reply Frame) string {
+	return Setting{}.ParseValue(reply)
+}
+
 // NewSettingWrite returns a ChangeConfiguration or a SetVariables.
 func (v Version) NewSettingWrite(s Setting, value string) Call {
 	if v == Version16 {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/inline"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/timer"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -74,6 +75,7 @@ type Station struct {
 	observer Observer
 	// connectors is indexed by id. Index 0 is the whole station, which has a meter but no vehicle.
 	connectors []*Connector
+	storage    inline.Storage[Connector]
 	// starting is that of the latest StartTransaction or TransactionEvent, for its reply, or nil.
 	starting *Connector
 	// earlyEnds holds the ends of transactions that began on an earlier connection, until the handover.
@@ -111,7 +113,9 @@ type Connector struct {
 
 // NewStation returns a station that has reported nothing.
 func NewStation(config Config, limits Limits, observer Observer) *Station {
-	return &Station{config: config, limits: limits, observer: observer, connectors: []*Connector{{}}}
+	s := &Station{config: config, limits: limits, observer: observer}
+	s.connectors = s.storage.Append(nil, Connector{})
+	return s
 }
 
 // GetConnector adds the connectors up to id. It returns nil for an id that no station has.
@@ -120,7 +124,7 @@ func (s *Station) GetConnector(id int32) *Connector {
 		return nil
 	}
 	for len(s.connectors) <= int(id) {
-		s.connectors = append(s.connectors, &Connector{ID: int32(len(s.connectors))})
+		s.connectors = s.storage.Append(s.connectors, Connector{ID: int32(len(s.connectors))})
 	}
 	return s.connectors[id]
 }

@@ -25,8 +25,10 @@ const (
 	// otherVersionRetryDelay is longer, because each attempt replaces the charger's own connection to the CSMS.
 	otherVersionRetryDelay = 5 * time.Minute
 	// The first message must have had probeErrorCount errors, or probeMissingCount missing replies, before a probe.
+	// Either must span probeDelay: a reply is missing at once if the connection ends, and each new holder of the queue starts with short delays.
 	probeErrorCount   = 7
 	probeMissingCount = 3
+	probeDelay        = time.Minute
 	// proofLifetime is how long an accepted probe shows that the CSMS works.
 	proofLifetime = time.Minute
 	// maxFailedProbeCount bounds the probes that are repeated once the queue has no further message.
@@ -84,6 +86,8 @@ type failingMessage struct {
 	fault        string
 	failureCount int
 	missingCount int
+	// firstFailedAt is when the first of those failures was known.
+	firstFailedAt time.Time
 	// isProbing is set while the next attempt is a probe. It follows probeAfter, or else repeats the first of failedProbes.
 	isProbing, isRepeatingProbe bool
 	probeAfter                  uint64
@@ -269,14 +273,16 @@ func (p *Proxy) concludeAttempt(now time.Time, outcome *wire.FinishBillingAttemp
 		d.failing, d.retryAt = failingMessage{}, time.Time{}
 	default:
 		if f.sequence != sequence {
-			*f = failingMessage{sequence: sequence, probeAfter: sequence}
+			*f = failingMessage{sequence: sequence, probeAfter: sequence, firstFailedAt: now}
 		}
 		f.fault = fmt.Sprintf("repeats a %s that the CSMS answers with an error, so its later billing messages wait", a.message.Action)
 		if f.failureCount++; outcome.Outcome == outcomeNoReply {
 			f.missingCount++
 			f.fault = fmt.Sprintf("repeats a %s that the CSMS does not answer, so its later billing messages wait", a.message.Action)
 		}
-		f.isProbing = (a.message.FailureCount+1 >= probeErrorCount || f.missingCount >= probeMissingCount) && p.outbox.queue.GetPendingCount() > 1
+		isUnanswered := f.missingCount >= probeMissingCount && now.Sub(f.firstFailedAt) >= probeDelay
+		hasErrors := a.message.FailureCount+1 >= probeErrorCount && now.Sub(time.UnixMicro(a.message.FirstFailureUnixMicros)) >= probeDelay
+		f.isProbing = (hasErrors || isUnanswered) && p.outbox.queue.GetPendingCount() > 1
 		if d.retryAt = (time.Time{}); !f.isProbing {
 			d.retryAt = now.Add(p.getAttemptDelay(a.message, f.failureCount))
 		}

@@ -68,7 +68,9 @@ type gateway struct {
 }
 
 func newWorld(t *testing.T) *world {
-	return &world{t: t, now: time.Date(2030, time.March, 1, 12, 0, 0, 0, time.UTC), store: recordtest.NewStore(), react: func(codec.Frame) string { return accepts }}
+	w := &world{t: t, now: time.Date(2030, time.March, 1, 12, 0, 0, 0, time.UTC), store: recordtest.NewStore(), react: func(codec.Frame) string { return accepts }}
+	w.store.ReadClock = func() time.Time { return w.now }
+	return w
 }
 
 func (w *world) addGateway(client *recordtest.Client, queue *billingqueue.Queue, proxy *csms.Proxy) *gateway {

@@ -1,6 +1,7 @@
 package csms_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/csms"
 	"github.com/veltra-depots/ampgrant/internal/store/recordclient/recordtest"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 const (
@@ -80,6 +82,55 @@ func TestMessageWhoseReplyIsLostIsRepeatedUnderItsID(t *testing.T) {
 			require.Equal(t, w.received[0].ID, w.store.ListMessages(duplicates)[0].MessageId)
 		}
 	}
+}
+
+func TestCSMSThatDropsConnectionsForSecondsGetsEveryMessageInOrder(t *testing.T) {
+	w := newWorld(t)
+	g := w.connect(codec.Version16)
+	w.react = failOnText(`"index":0`, closesConnection)
+	w.sample(g, "5", 0)
+	w.stop(g, "5")
+	w.advance(45 * time.Second)
+	w.react = failOnText("never", "")
+	w.advance(time.Minute)
+	require.Equal(t, []string{`{"transactionId":5,"index":0}`, `{"transactionId":5}`}, slices.Compact(listPayloads(w.received)))
+	require.Zero(t, w.countMessages(rejected))
+}
+
+func TestReconnectsDuringErrorsOfTheCSMSStartNoProbeWithinAMinute(t *testing.T) {
+	w := newWorld(t)
+	g := w.connect(codec.Version16)
+	w.react = failOnText(`"index":0`, "InternalError")
+	w.sample(g, "5", 0)
+	w.stop(g, "5")
+	for range 4 {
+		w.advance(4 * time.Second)
+		g.kill()
+		g = w.connect(codec.Version16)
+	}
+	w.advance(10 * time.Second)
+	require.Empty(t, listPayloads(w.accepted))
+}
+
+func TestKnownFaultOfAProbeAtTheEndOfAnOutageOfTheCSMS(t *testing.T) {
+	w := newWorld(t)
+	g := w.connect(codec.Version16)
+	// The outage ends just before the first probe.
+	w.react = func(call codec.Frame) string {
+		if call.Action != "StopTransaction" {
+			return "InternalError"
+		}
+		w.react = failOnText("never", "")
+		return accepts
+	}
+	w.sample(g, "5", 0)
+	w.stop(g, "5")
+	w.advance(3 * time.Minute)
+	var failure error
+	if payloads := listPayloads(w.accepted); !slices.Equal(payloads, []string{`{"transactionId":5,"index":0}`, `{"transactionId":5}`}) {
+		failure = fmt.Errorf("the CSMS has accepted %v", payloads)
+	}
+	knownbug.ExpectFailure(t, "a probe overtakes the first message", `accepted [{"transactionId":5} {"transactionId":5,"index":0}]`, failure)
 }
 
 func TestCSMSThatAnswersNothingGetsNoFurtherDuplicates(t *testing.T) {

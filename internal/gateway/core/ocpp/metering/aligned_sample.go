@@ -13,7 +13,7 @@ import (
 // A clock-aligned sample may be the mean of an interval that began before a cut. So one that exceeds
 // the limit waits for a triggered sample, and counts only if none that is as exact arrives.
 
-// heldLoad is such a sample. It is zero if there is none.
+// heldLoad is such a sample.
 type heldLoad struct {
 	load              load
 	timestamp         codec.Text
@@ -26,7 +26,7 @@ type heldLoad struct {
 
 // holdAlignedLoad moves the load of values into the outlet's heldLoad, or lets it replace that.
 func (s *Station) holdAlignedLoad(now time.Time, o *outlet, values *Values) {
-	encoding, held := s.source.GetEncoding(), &o.meter.heldLoad
+	encoding, m := s.source.GetEncoding(), &o.meter
 	if encoding == nil || values.load == (load{}) {
 		return
 	}
@@ -43,29 +43,29 @@ func (s *Station) holdAlignedLoad(now time.Time, o *outlet, values *Values) {
 		// Some meters report 0 for what they do not measure.
 		isPlausible := slices.Max(current.amps[:]) >= 1 || !s.isChargingAt(o)
 		isAsExact := func(other *heldLoad) bool {
-			return other.dueAt.IsZero() || isPlausible && (!current.isLowerBound || other.load.getAmps(encoding).isLowerBound)
+			return other == nil || isPlausible && (!current.isLowerBound || other.load.getAmps(encoding).isLowerBound)
 		}
-		if isAsExact(held) && isAsExact(&s.outlets[0].meter.heldLoad) {
-			if !held.dueAt.IsZero() {
+		if isAsExact(m.heldLoad) && isAsExact(s.outlets[0].meter.heldLoad) {
+			if m.heldLoad != nil {
 				s.discardHeldLoadsWithinLimit()
 			}
-			*held = heldLoad{}
+			m.heldLoad = nil
 		} else {
 			values.load = load{} // The owner would take it for a refutation of the held one.
 		}
 	case s.exceedsLimit(now, o, current):
-		if held.dueAt.IsZero() {
-			held.dueAt = cmp.Or(s.findHeldLoadDeadline(), now.Add(connector.NextReportTimeout))
+		if m.heldLoad == nil {
+			m.heldLoad = &heldLoad{dueAt: cmp.Or(s.findHeldLoadDeadline(), now.Add(connector.NextReportTimeout))}
 			s.needsSample = true
 		}
-		held.load, held.timestamp, held.receivedAt, values.load = values.load, values.loadTimestamp, now, load{}
-		held.isWithinLimit, held.followsEnd = false, followsEnd
-	case slices.Max(current.amps[:]) >= 1 && held.dueAt.IsZero() && !s.findHeldLoadDeadline().IsZero():
+		*m.heldLoad = heldLoad{load: values.load, timestamp: values.loadTimestamp, receivedAt: now, dueAt: m.heldLoad.dueAt, followsEnd: followsEnd}
+		values.load = load{}
+	case slices.Max(current.amps[:]) >= 1 && m.heldLoad == nil && !s.findHeldLoadDeadline().IsZero():
 		// This mean would be added to the other outlet's triggered sample of the same second.
-		*held = heldLoad{load: values.load, timestamp: values.loadTimestamp, receivedAt: now, dueAt: s.findHeldLoadDeadline(), isWithinLimit: true}
+		m.heldLoad = &heldLoad{load: values.load, timestamp: values.loadTimestamp, receivedAt: now, dueAt: s.findHeldLoadDeadline(), isWithinLimit: true}
 		values.load = load{}
 	default:
-		*held = heldLoad{}
+		m.heldLoad = nil
 	}
 }
 
@@ -76,7 +76,10 @@ func (s *Station) exceedsLimit(now time.Time, sampled *outlet, current phaseAmps
 	}
 	for id := 1; id < len(s.outlets) && sampled != s.outlets[0]; id++ {
 		if other := s.outlets[id]; other != sampled {
-			latest := cmp.Or(other.meter.heldLoad.load, other.meter.load)
+			latest := &other.meter.load
+			if held := other.meter.heldLoad; held != nil {
+				latest = &held.load
+			}
 			for phase, amps := range latest.getAmps(s.source.GetEncoding()).amps {
 				current.amps[phase] += amps
 			}
@@ -90,8 +93,8 @@ func (s *Station) stepHeldLoads(now time.Time, deadlines *timer.Timer) (hasChang
 	for id := range s.outlets {
 		o := s.outlets[id]
 		o.hasChargedSinceMean = o.hasChargedSinceMean || s.isChargingAt(o) && s.isTransactionRunningAt(o)
-		if held := o.meter.heldLoad; deadlines.IsDue(now, held.dueAt) {
-			o.meter.heldLoad, hasChanged = heldLoad{}, true
+		if held := o.meter.heldLoad; held != nil && deadlines.IsDue(now, held.dueAt) {
+			o.meter.heldLoad, hasChanged = nil, true
 			if !held.followsEnd {
 				s.applyMeterValues(held.receivedAt, o, &Values{samples: samples{load: held.load}, loadTimestamp: held.timestamp})
 			}
@@ -108,8 +111,8 @@ func (s *Station) isTransactionRunningAt(o *outlet) bool {
 // discardHeldLoadsWithinLimit follows the replacement of a held sample, because the other means of its interval are outdated too.
 func (s *Station) discardHeldLoadsWithinLimit() {
 	for id := range s.outlets {
-		if held := &s.outlets[id].meter.heldLoad; held.isWithinLimit {
-			*held = heldLoad{}
+		if m := &s.outlets[id].meter; m.heldLoad != nil && m.heldLoad.isWithinLimit {
+			m.heldLoad = nil
 		}
 	}
 }
@@ -117,16 +120,18 @@ func (s *Station) discardHeldLoadsWithinLimit() {
 // RecordTriggerRefusal follows the refusal of a trigger, after which no better sample will come.
 func (s *Station) RecordTriggerRefusal(now time.Time) {
 	for id := range s.outlets {
-		if held := &s.outlets[id].meter.heldLoad; !held.dueAt.IsZero() {
+		if held := s.outlets[id].meter.heldLoad; held != nil {
 			held.dueAt = now
 		}
 	}
 }
 
 // findHeldLoadDeadline returns the dueAt that all held samples share, or zero.
-func (s *Station) findHeldLoadDeadline() (dueAt time.Time) {
+func (s *Station) findHeldLoadDeadline() time.Time {
 	for id := range s.outlets {
-		dueAt = cmp.Or(dueAt, s.outlets[id].meter.heldLoad.dueAt)
+		if held := s.outlets[id].meter.heldLoad; held != nil {
+			return held.dueAt
+		}
 	}
-	return dueAt
+	return time.Time{}
 }

@@ -34,8 +34,9 @@ type meter struct {
 	window energyWindow
 
 	// load has the gateway's time, which is zero without a usable sample.
-	load        load
-	heldLoad    heldLoad
+	load load
+	// heldLoad is nil unless a sample is held, which few chargers ever need.
+	heldLoad    *heldLoad
 	reportCount int
 	// concurrentAmps has, by outlet id, a lower bound of each other outlet's current at the time of load.
 	concurrentAmps [][topology.PhaseCount]float64
@@ -110,9 +111,16 @@ func (s *Station) applyMeterValues(now time.Time, o *outlet, values *Values) {
 	switch current := m.load.getAmps(s.source.GetEncoding()); {
 	case slices.Max(current.amps[:]) >= 1:
 		m.hasShownCurrent = true
-	case current.isKnown && s.isChargingAt(o) && !s.source.IsPaused(now):
+	case current.isKnown && s.isChargingAt(o) && !s.mayBeExplainedByLimit(now, slices.Max(current.amps[:])):
 		m.zeroSampleCount++
 	}
+}
+
+// mayBeExplainedByLimit reports whether a limit of 0 A may be the reason for a sample of amps below 1 A. Some models
+// report Charging at that limit. While the limit is unknown, only exactly 0 A is explained, which is the same in every unit.
+func (s *Station) mayBeExplainedByLimit(now time.Time, amps float64) bool {
+	isLimitUnknown := !s.source.HasAcceptedGrant() || s.source.MayHoldOnlyGuard()
+	return s.source.IsPaused(now) || isLimitUnknown && amps == 0
 }
 
 // discardLoadWithoutPower removes a current that cannot check a limit in watts, if the periodic samples may have the power.

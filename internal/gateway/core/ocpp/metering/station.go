@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/connector"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/inline"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/timer"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -26,6 +27,8 @@ type Source interface {
 	// FindAcceptedAmps returns the limit of the accepted grant at now. There must be one.
 	FindAcceptedAmps(now time.Time) int32
 	IsPaused(now time.Time) bool
+	// MayHoldOnlyGuard reports whether a failed write may have replaced the accepted grant with 0 A.
+	MayHoldOnlyGuard() bool
 	// ConvertTimestamp returns the gateway's time for a timestamp in a message that has arrived at now.
 	ConvertTimestamp(now, timestamp time.Time) time.Time
 }
@@ -36,6 +39,7 @@ type Station struct {
 	connectors *connector.Station
 	// outlets is indexed by the connector's id.
 	outlets []*outlet
+	storage inline.Storage[outlet]
 	// observedSince is the time from which the charger has been able to send samples.
 	openedAt, observedSince time.Time
 	// loadTriggeredAt is that of anyone's latest trigger of a message with samples.
@@ -80,7 +84,7 @@ func NewStation(config connector.Config, limits connector.Limits, source Source)
 
 func (s *Station) addOutlets() {
 	for id := int32(len(s.outlets)); id <= s.connectors.GetHighestID(); id++ {
-		s.outlets = append(s.outlets, &outlet{connector: s.connectors.GetConnector(id)})
+		s.outlets = s.storage.Append(s.outlets, outlet{connector: s.connectors.GetConnector(id)})
 	}
 }
 

@@ -59,7 +59,7 @@ func (l *Log) ApplyHandover(now time.Time, handover []*chargerpb.OcppSessionReco
 			startedAt: time.UnixMicro(stored.TransactionStartedAt), isUnplugged: stored.IsUnplugged, isInterrupted: stored.IsInterrupted,
 		}
 		if stored.TransactionEndedAt != 0 {
-			r.transaction.endedAt = time.UnixMicro(stored.TransactionEndedAt)
+			r.transaction.endedAt, r.transaction.inheritedAt = time.UnixMicro(stored.TransactionEndedAt), now
 		}
 		r.transaction.register.Record(reading)
 		r.ended, r.closedAt = slices.Clone(stored.EndedSessions), now

@@ -13,8 +13,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/prefetch"
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/connector"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/inline"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/metering"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/timer"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
@@ -30,6 +32,8 @@ const (
 	// endedRetention is how long after its end a session stays in the reports and the handover even if a later one ends.
 	// An owner that fails before it has saved the session leaves that time to its successor.
 	endedRetention = 10 * time.Minute
+	// maxStartDelay is the time in which a vehicle that has arrived usually starts its transaction.
+	maxStartDelay = time.Minute
 	// maxClockError separates a transaction from the departure of the vehicle before it.
 	maxClockError = 2 * time.Second
 )
@@ -75,6 +79,7 @@ type Log struct {
 	station *connector.Station
 	// records is indexed by the connector's id.
 	records []*record
+	storage inline.Storage[record]
 	// earlyEvents waits for the handover, without which a running transaction would pass for a new session.
 	earlyEvents []Event
 	hasHandover bool
@@ -109,6 +114,8 @@ type transaction struct {
 	register        metering.Register
 	// endedAt is zero while it runs.
 	startedAt, endedAt time.Time
+	// inheritedAt is zero unless its end is from the handover. The status of a departure before then may be lost.
+	inheritedAt time.Time
 	// isUnplugged is set if the vehicle is taken to have left at endedAt, and isInterrupted if a limit has caused that end.
 	isUnplugged, isInterrupted bool
 }
@@ -123,13 +130,20 @@ func (l *Log) SetResumeKey(key []byte) {
 	l.resumeKey = key
 }
 
+// PrefetchSessions only makes the next call faster.
+func (l *Log) PrefetchSessions() {
+	for _, r := range l.records {
+		prefetch.Object(r.session)
+	}
+}
+
 // getRecord returns nil for an id that no connector has.
 func (l *Log) getRecord(id int32) *record {
 	if id < 1 || id > topology.MaxConnectorCount {
 		return nil
 	}
 	for len(l.records) <= int(id) {
-		l.records = append(l.records, &record{})
+		l.records = l.storage.Append(l.records, record{})
 	}
 	return l.records[id]
 }
@@ -264,7 +278,8 @@ func (r *record) startTransaction(now time.Time, start *Event) {
 		return // The charger repeats a message whose reply it has not received.
 	}
 	isSameVehicle := r.session != nil && !r.isRunning() && (start.VehicleKey == nil || bytes.Equal(start.VehicleKey, r.session.VehicleKey))
-	if !isSameVehicle || !t.isInterrupted && (t.isUnplugged || start.IsQueued) {
+	mayHaveMissedDeparture := start.IsQueued || start.OccurredAt.Before(t.inheritedAt.Add(maxStartDelay))
+	if !isSameVehicle || !t.isInterrupted && (t.isUnplugged || mayHaveMissedDeparture) {
 		r.closeSession(now, start.OccurredAt)
 		r.session = &chargerpb.Session{Id: r.deriveSessionID(start.Digest), StartedAt: start.OccurredAt.UnixMicro(), SampledAt: start.OccurredAt.UnixMicro()}
 	}

@@ -1,0 +1,140 @@
+package spool
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/veltra-depots/ampgrant/internal/common/pebbleguard"
+	"github.com/veltra-depots/ampgrant/internal/site/core/backlog"
+)
+
+const (
+	cacheBytes, memTableBytes = 1 << 20, 1 << 20
+	// minFreeBytes leaves room for a compaction. After a failed write of its manifest, Pebble would stop until the next start.
+	minFreeBytes = 2 * backlog.MaxBytes
+
+	// A key is the entry's number, big-endian, and then 1 if it starts a batch, or 0.
+	numberBytes = 8
+	// corruptSuffix names the directory of a database that could not be read.
+	corruptSuffix = ".corrupt"
+)
+
+// disk is a Pebble database with the entries in their order. Each change is one table, which counts only once it is complete.
+type disk struct {
+	config        Config
+	reportFailure func(error)
+
+	database *pebble.DB
+	// restoredNumbers are those of the entries before the index 0.
+	restoredNumbers []uint64
+	// The database has the entries from firstIndex and before endIndex.
+	firstIndex, endIndex int64
+	wasCorrupt           bool
+}
+
+// open returns the entries of earlier processes. It replaces a database that is corrupt, and may be repeated after an error.
+func (d *disk) open() ([]backlog.Entry, error) {
+	entries, err := d.readDatabase()
+	if err == nil || !pebbleguard.IsCorruption(err) {
+		return entries, err
+	}
+	fileSystem, corruptPath := d.config.FileSystem, d.config.Directory+corruptSuffix
+	d.config.Logger.Error("the spool is corrupt, and its energy readings and events are lost", "moved_to", corruptPath, "error", err)
+	d.wasCorrupt = true
+	if err := errors.Join(fileSystem.RemoveAll(corruptPath), fileSystem.Rename(d.config.Directory, corruptPath)); err != nil {
+		return nil, err
+	}
+	return d.readDatabase()
+}
+
+func (d *disk) readDatabase() (entries []backlog.Entry, err error) {
+	options := pebbleguard.NewOptions(d.config.FileSystem, d.config.Logger, d.reportFailure)
+	options.CacheSize, options.MemTableSize = cacheBytes, memTableBytes
+	options.EventListener = &pebble.EventListener{
+		// Pebble repeats a failed flush at once.
+		BackgroundError: func(err error) { d.reportFailure(err); time.Sleep(retryInterval) },
+		// The default ends the process. The read returns the error too.
+		DataCorruption: func(pebble.DataCorruptionInfo) {},
+	}
+	if d.database, err = pebble.Open(d.config.Directory, options); err != nil {
+		return nil, err
+	}
+	if entries, err = d.readEntries(); err != nil {
+		d.close()
+		return nil, err
+	}
+	d.firstIndex = -int64(len(entries))
+	return entries, nil
+}
+
+func (d *disk) readEntries() (entries []backlog.Entry, err error) {
+	iterator, err := d.database.NewIter(nil)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	d.restoredNumbers = nil
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		key := iterator.Key()
+		value, err := iterator.ValueAndErr()
+		if err != nil {
+			return nil, err
+		}
+		if len(key) != numberBytes+1 || backlog.DecodeReport(value) == nil {
+			return nil, fmt.Errorf("the entry with the key %x is no report", key)
+		}
+		entries = append(entries, backlog.Entry{Report: bytes.Clone(value), StartsBatch: key[numberBytes] == 1})
+		d.restoredNumbers = append(d.restoredNumbers, binary.BigEndian.Uint64(key))
+	}
+	return entries, nil
+}
+
+func (d *disk) buildKey(index int64) []byte {
+	number := uint64(index)
+	if count := int64(len(d.restoredNumbers)); index < 0 {
+		number = d.restoredNumbers[count+index]
+	} else if count > 0 {
+		number += d.restoredNumbers[count-1] + 1
+	}
+	return binary.BigEndian.AppendUint64(nil, number)
+}
+
+// applyChange returns once the change is durable. It blocks for as long as the disk fails.
+func (d *disk) applyChange(change backlog.Change) error {
+	deletedEnd := min(change.FirstIndex, d.endIndex)
+	if deletedEnd <= d.firstIndex && len(change.Added) == 0 {
+		return nil
+	}
+	if usage, err := d.config.FileSystem.GetDiskUsage(d.config.Directory); err == nil && usage.AvailBytes < minFreeBytes {
+		return fmt.Errorf("it has %d MiB free, and needs %d MiB", usage.AvailBytes>>20, minFreeBytes>>20)
+	}
+	batch := d.database.NewBatch()
+	defer batch.Close()
+	var err error
+	if deletedEnd > d.firstIndex {
+		err = batch.DeleteRange(d.buildKey(d.firstIndex), d.buildKey(deletedEnd), nil)
+	}
+	for position, entry := range change.Added {
+		key := append(d.buildKey(change.EndIndex-int64(len(change.Added)-position)), 0)
+		if entry.StartsBatch {
+			key[numberBytes] = 1
+		}
+		err = errors.Join(err, batch.Set(key, entry.Report, nil))
+	}
+	if err == nil {
+		err = errors.Join(batch.Commit(pebble.NoSync), d.database.Flush())
+	}
+	if err == nil {
+		d.firstIndex, d.endIndex = change.FirstIndex, change.EndIndex
+	}
+	return err
+}
+
+func (d *disk) close() {
+	_ = d.database.Close() // Each change has been flushed.
+}

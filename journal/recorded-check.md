@@ -1,0 +1,59 @@
+# One recorded check of all features together
+
+## Problem
+
+[`test/audit`](independent-check.md) has only native chargers and plain rules. OCPP with a CSMS, departures, site nodes, zones, meters and restores each had tests of their own,
+and no independent record had them together. A model that wrote none of the product listed the manual's promises, and built [the recorded check](../docs/recorded-check.md).
+
+## Design
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Language | Python, on the firmware, stations and cluster of `test/cases/lib`, which already had steps, the second path and both OCPP versions | Extending `test/audit`, which lacks all three. The cost is scale: 105 chargers and 200 changes a second. |
+| Currents | Derived from the recorded frames as step functions, so an excess of 1 ms shows | Samples. The first finding below lasted 44 ms. |
+| Zones | A TUN device that returns each packet late, behind a routing rule for each pair of nodes | `netem`, which the kernel lacked, and the product's own forwarder |
+| Latency | Three depots whose vehicles and links never change, so the expected limit is a division | A second reference allocator. `test/audit` has one. |
+| Needless stops | 10 s at 0 A with room by a pessimistic sum | An exact model, which would have to repeat some 60 known faults. The stop found below showed only in the final limits. |
+
+## Findings
+
+| Promise | Finding | Cause | Outcome |
+|---|---|---|---|
+| P1 | A secured cap of 56 A had 70 A, three seconds after a restore. A directed test made that 60 A under 30 A, for the whole cap. | A restore erases the stored steps. Firmware that does not list its steps got a grant without them, while cut-off neighbours held that current. The simulation's oracle withdraws `secured` at every restore, and all its firmware listed steps. | Fixed: restored records have unknown steps, as after a site. A sequence and a mutation cover it. |
+| P4, P8 | An OCPP vehicle stayed at 0 A for 26 s after its link had returned, with a target of 8 A. That is almost 5 minutes with the default lease. | It had missed a grant, so only 0 A was allowed until it accepted one. That grant was held back as a needless stop. | Fixed |
+| Billing | A message overtook an earlier one after 4 s, and others were rejected although the CSMS had refused nothing | The probe for a message that always fails followed three missing replies, which assumed 30 s for each. A closed connection takes none. | Fixed: they must span a minute. So must seven errors, which took 11 s when the charger changed gateways. After that minute a probe can still overtake, in 2 of about 25 runs, which is now a known fault. |
+| Energy | 2 to 62 Wh were missing from a depot in most runs | An idle charger's register was not used until its next session. And an old `Status` that a new owner dated on arrival made the register pass for another meter's. | Both fixed |
+| Billing | A message arrived twice although its gateway had the reply | The gateway was cut off from the outbox, and another took the queue. No protocol can tell that from its death. | The manual now names this cause. The outbox marks the message. |
+
+A wrong guess: the stop was first blamed on a neighbour's stale step ceiling, because the status said that it waited for cuts. Its length, exactly one lease, gave the cause away.
+
+The first runs also failed by errors of the check, which were corrected before it was committed:
+
+- It took a session's number for the firmware's, and the rule in a deletion's audit entry for a saved one.
+- It counted a session's end as stored once an owner had echoed it, although that owner was killed 0.4 s later.
+- It applied the offline limit to a site that was cut off while a central controller had its depot.
+- The shared firmware's connection task ended if a gateway closed during the handshake.
+
+Two later failures were traced to stated limits, and became counted exemptions:
+
+- A gateway was paused 3.7 s after another had been cut off. Some chargers had not replaced their first path yet, which the protocol delays by up to 5 s, so a safety cap stopped their neighbours.
+  A directed run showed that for 3 of 36 chargers.
+- A site's link returned 1.4 s before the stores were destroyed. The event stream shows that it delivered its records 0.1 s before that, so the archive lacked four sessions' ends. The registers kept the depot's energy exact.
+
+## The checker can fail
+
+54 errors that are planted in a record each fail their check. Two of them passed at first, and were too weak: grants without steps need a cut-off charger to matter, and a `blocked` cap can already hold.
+Five errors were planted in the product, in two builds:
+
+| Error | Violations in one run |
+|---|---|
+| A cut frees current when it is sent (S4) | 19 of ratings, 30 of enforced caps, 4 of secured caps, 1 of a total, 6 of meters. Some may be from the next row, which had the same build. |
+| A site ignores its offline limit (D4) | 2 of the offline limit |
+| An error of the CSMS counts as a delivery | 81 lost messages, 55 wrong transaction ids |
+| Deletions get no audit entry | 33 in the audit trail, 33 missing events |
+| A new owner's first readings are counted again | 106 sessions, 14 depots |
+
+## On the released code
+
+At f24cc10e, after the last fix and with the narrowed exemptions, seeds 601 and 602 passed. They saved 41,549 and 27,179 writes, and had 793 and 777 vehicle stays.
+They used the exemptions of three known faults: 72 sessions that native firmware never reported, 14 gaps in place of a former owner's events, and 3 billing messages whose reply did not reach the outbox. Latencies were not judged.
