@@ -211,7 +211,9 @@ type LogBatch struct {
 	// As BackupManifest.positions.
 	Ranges []*LogRange `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	// The size limit has cut a range short.
-	IsTruncated   bool `protobuf:"varint,4,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	IsTruncated bool `protobuf:"varint,4,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	// The record store may have committed entries after its range, which the member that answers does not have.
+	LacksRecords  bool `protobuf:"varint,5,opt,name=lacks_records,json=lacksRecords,proto3" json:"lacks_records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,6 +272,13 @@ func (x *LogBatch) GetRanges() []*LogRange {
 func (x *LogBatch) GetIsTruncated() bool {
 	if x != nil {
 		return x.IsTruncated
+	}
+	return false
+}
+
+func (x *LogBatch) GetLacksRecords() bool {
+	if x != nil {
+		return x.LacksRecords
 	}
 	return false
 }
@@ -398,13 +407,14 @@ const file_ampgrant_wire_v1_archive_proto_rawDesc = "" +
 	"\tLogCursor\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
-	"\aindexes\x18\x02 \x03(\x04R\aindexes\"\xae\x01\n" +
+	"\aindexes\x18\x02 \x03(\x04R\aindexes\"\xd3\x01\n" +
 	"\bLogBatch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12,\n" +
 	"\x12origin_unix_micros\x18\x02 \x01(\x03R\x10originUnixMicros\x122\n" +
 	"\x06ranges\x18\x03 \x03(\v2\x1a.ampgrant.wire.v1.LogRangeR\x06ranges\x12!\n" +
-	"\fis_truncated\x18\x04 \x01(\bR\visTruncated\"f\n" +
+	"\fis_truncated\x18\x04 \x01(\bR\visTruncated\x12#\n" +
+	"\rlacks_records\x18\x05 \x01(\bR\flacksRecords\"f\n" +
 	"\bLogRange\x12\x1f\n" +
 	"\vafter_index\x18\x01 \x01(\x04R\n" +
 	"afterIndex\x129\n" +

@@ -93,6 +93,7 @@ func (m *LogBatch) CloneVT() *LogBatch {
 	r.ClusterId = m.ClusterId
 	r.OriginUnixMicros = m.OriginUnixMicros
 	r.IsTruncated = m.IsTruncated
+	r.LacksRecords = m.LacksRecords
 	if rhs := m.Ranges; rhs != nil {
 		tmpContainer := make([]*LogRange, len(rhs))
 		for k, v := range rhs {
@@ -279,6 +280,9 @@ func (this *LogBatch) EqualVT(that *LogBatch) bool {
 		}
 	}
 	if this.IsTruncated != that.IsTruncated {
+		return false
+	}
+	if this.LacksRecords != that.LacksRecords {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -549,6 +553,16 @@ func (m *LogBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksRecords {
+		i--
+		if m.LacksRecords {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.IsTruncated {
 		i--
 		if m.IsTruncated {
@@ -765,6 +779,9 @@ func (m *LogBatch) SizeVT() (n int) {
 		}
 	}
 	if m.IsTruncated {
+		n += 2
+	}
+	if m.LacksRecords {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1361,6 +1378,26 @@ func (m *LogBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsTruncated = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksRecords", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksRecords = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

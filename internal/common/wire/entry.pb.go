@@ -120,7 +120,9 @@ type Entry struct {
 	// From version 4: random bytes for Snapshot.ticket_seed. Ignored if the state has one.
 	TicketSeed []byte `protobuf:"bytes,26,opt,name=ticket_seed,json=ticketSeed,proto3" json:"ticket_seed,omitempty"`
 	// From version 5: the facts that the state may forget.
-	StoredFacts       []*FactPosition    `protobuf:"bytes,130,rep,name=stored_facts,json=storedFacts,proto3" json:"stored_facts,omitempty"`
+	StoredFacts []*FactPosition `protobuf:"bytes,130,rep,name=stored_facts,json=storedFacts,proto3" json:"stored_facts,omitempty"`
+	// From version 6: the queued facts up to these positions become a loss, because the record store accepts none.
+	DroppedFacts      []*FactPosition    `protobuf:"bytes,131,rep,name=dropped_facts,json=droppedFacts,proto3" json:"dropped_facts,omitempty"`
 	RecordGroupChange *RecordGroupChange `protobuf:"bytes,90,opt,name=record_group_change,json=recordGroupChange,proto3" json:"record_group_change,omitempty"`
 	// From version 5: keys with which nodes have connected, and which the state lacks.
 	PutNodeKeys []*NodeKey `protobuf:"bytes,72,rep,name=put_node_keys,json=putNodeKeys,proto3" json:"put_node_keys,omitempty"`
@@ -276,6 +278,13 @@ func (x *Entry) GetTicketSeed() []byte {
 func (x *Entry) GetStoredFacts() []*FactPosition {
 	if x != nil {
 		return x.StoredFacts
+	}
+	return nil
+}
+
+func (x *Entry) GetDroppedFacts() []*FactPosition {
+	if x != nil {
+		return x.DroppedFacts
 	}
 	return nil
 }
@@ -794,8 +803,7 @@ var File_ampgrant_wire_v1_entry_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/entry.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a&ampgrant/wire/v1/migrate_restore.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1bampgrant/wire/v1/site.proto\x1a\x1campgrant/wire/v1/store.proto\"\xd8\n" +
-	"\n" +
+	"\x1campgrant/wire/v1/entry.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a&ampgrant/wire/v1/migrate_restore.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1bampgrant/wire/v1/site.proto\x1a\x1campgrant/wire/v1/store.proto\"\x9e\v\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vunix_micros\x18\x02 \x01(\x03R\n" +
@@ -816,7 +824,8 @@ const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\x10lost_revocations\x18G \x01(\v2\x1d.ampgrant.wire.v1.RevocationsR\x0flostRevocations\x12\x1f\n" +
 	"\vticket_seed\x18\x1a \x01(\fR\n" +
 	"ticketSeed\x12B\n" +
-	"\fstored_facts\x18\x82\x01 \x03(\v2\x1e.ampgrant.wire.v1.FactPositionR\vstoredFacts\x12S\n" +
+	"\fstored_facts\x18\x82\x01 \x03(\v2\x1e.ampgrant.wire.v1.FactPositionR\vstoredFacts\x12D\n" +
+	"\rdropped_facts\x18\x83\x01 \x03(\v2\x1e.ampgrant.wire.v1.FactPositionR\fdroppedFacts\x12S\n" +
 	"\x13record_group_change\x18Z \x01(\v2#.ampgrant.wire.v1.RecordGroupChangeR\x11recordGroupChange\x12=\n" +
 	"\rput_node_keys\x18H \x03(\v2\x19.ampgrant.wire.v1.NodeKeyR\vputNodeKeys\x12<\n" +
 	"\twitnesses\x18I \x03(\v2\x1e.ampgrant.wire.v1.EpochWitnessR\twitnesses\x12@\n" +
@@ -924,21 +933,22 @@ var file_ampgrant_wire_v1_entry_proto_depIdxs = []int32{
 	11, // 8: ampgrant.wire.v1.Entry.lost_epochs:type_name -> ampgrant.wire.v1.LostEpoch
 	12, // 9: ampgrant.wire.v1.Entry.lost_revocations:type_name -> ampgrant.wire.v1.Revocations
 	13, // 10: ampgrant.wire.v1.Entry.stored_facts:type_name -> ampgrant.wire.v1.FactPosition
-	14, // 11: ampgrant.wire.v1.Entry.record_group_change:type_name -> ampgrant.wire.v1.RecordGroupChange
-	15, // 12: ampgrant.wire.v1.Entry.put_node_keys:type_name -> ampgrant.wire.v1.NodeKey
-	16, // 13: ampgrant.wire.v1.Entry.witnesses:type_name -> ampgrant.wire.v1.EpochWitness
-	17, // 14: ampgrant.wire.v1.Entry.clock_update:type_name -> ampgrant.wire.v1.ClockUpdate
-	18, // 15: ampgrant.wire.v1.Entry.site_contacts:type_name -> ampgrant.wire.v1.SiteContact
-	19, // 16: ampgrant.wire.v1.ClientWrite.write:type_name -> ampgrant.wire.v1.Write
-	20, // 17: ampgrant.wire.v1.ClientWrite.refusal:type_name -> ampgrant.wire.v1.Refusal
-	0,  // 18: ampgrant.wire.v1.ControllerCommand.action:type_name -> ampgrant.wire.v1.ControllerCommand.Action
-	21, // 19: ampgrant.wire.v1.ControllerCommand.site:type_name -> ampgrant.wire.v1.Site
-	8,  // 20: ampgrant.wire.v1.DepotWork.change_counts:type_name -> ampgrant.wire.v1.DepotWork.ChangeCountsEntry
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	13, // 11: ampgrant.wire.v1.Entry.dropped_facts:type_name -> ampgrant.wire.v1.FactPosition
+	14, // 12: ampgrant.wire.v1.Entry.record_group_change:type_name -> ampgrant.wire.v1.RecordGroupChange
+	15, // 13: ampgrant.wire.v1.Entry.put_node_keys:type_name -> ampgrant.wire.v1.NodeKey
+	16, // 14: ampgrant.wire.v1.Entry.witnesses:type_name -> ampgrant.wire.v1.EpochWitness
+	17, // 15: ampgrant.wire.v1.Entry.clock_update:type_name -> ampgrant.wire.v1.ClockUpdate
+	18, // 16: ampgrant.wire.v1.Entry.site_contacts:type_name -> ampgrant.wire.v1.SiteContact
+	19, // 17: ampgrant.wire.v1.ClientWrite.write:type_name -> ampgrant.wire.v1.Write
+	20, // 18: ampgrant.wire.v1.ClientWrite.refusal:type_name -> ampgrant.wire.v1.Refusal
+	0,  // 19: ampgrant.wire.v1.ControllerCommand.action:type_name -> ampgrant.wire.v1.ControllerCommand.Action
+	21, // 20: ampgrant.wire.v1.ControllerCommand.site:type_name -> ampgrant.wire.v1.Site
+	8,  // 21: ampgrant.wire.v1.DepotWork.change_counts:type_name -> ampgrant.wire.v1.DepotWork.ChangeCountsEntry
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_entry_proto_init() }

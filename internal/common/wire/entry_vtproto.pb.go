@@ -94,6 +94,13 @@ func (m *Entry) CloneVT() *Entry {
 		}
 		r.StoredFacts = tmpContainer
 	}
+	if rhs := m.DroppedFacts; rhs != nil {
+		tmpContainer := make([]*FactPosition, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.DroppedFacts = tmpContainer
+	}
 	if rhs := m.PutNodeKeys; rhs != nil {
 		tmpContainer := make([]*NodeKey, len(rhs))
 		for k, v := range rhs {
@@ -480,6 +487,23 @@ func (this *Entry) EqualVT(that *Entry) bool {
 			}
 		}
 	}
+	if len(this.DroppedFacts) != len(that.DroppedFacts) {
+		return false
+	}
+	for i, vx := range this.DroppedFacts {
+		vy := that.DroppedFacts[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &FactPosition{}
+			}
+			if q == nil {
+				q = &FactPosition{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	if this.HasImportedBilling != that.HasImportedBilling {
 		return false
 	}
@@ -760,6 +784,20 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x9
 		i--
 		dAtA[i] = 0xb0
+	}
+	if len(m.DroppedFacts) > 0 {
+		for iNdEx := len(m.DroppedFacts) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.DroppedFacts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x8
+			i--
+			dAtA[i] = 0x9a
+		}
 	}
 	if len(m.StoredFacts) > 0 {
 		for iNdEx := len(m.StoredFacts) - 1; iNdEx >= 0; iNdEx-- {
@@ -1514,6 +1552,12 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	if len(m.StoredFacts) > 0 {
 		for _, e := range m.StoredFacts {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.DroppedFacts) > 0 {
+		for _, e := range m.DroppedFacts {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2394,6 +2438,40 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StoredFacts = append(m.StoredFacts, &FactPosition{})
 			if err := m.StoredFacts[len(m.StoredFacts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 131:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DroppedFacts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DroppedFacts = append(m.DroppedFacts, &FactPosition{})
+			if err := m.DroppedFacts[len(m.DroppedFacts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -561,9 +561,11 @@ type PeerStatus struct {
 	// The share of time for which the node expects to get no processor as a leader.
 	StallPercent uint32 `protobuf:"varint,40,opt,name=stall_percent,json=stallPercent,proto3" json:"stall_percent,omitempty"`
 	// The node's disk has no room beyond its reserve.
-	IsDiskFull    bool `protobuf:"varint,41,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDiskFull bool `protobuf:"varint,41,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	// The node's replica of the other Raft group is not ready.
+	LacksOtherReplica bool `protobuf:"varint,42,opt,name=lacks_other_replica,json=lacksOtherReplica,proto3" json:"lacks_other_replica,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PeerStatus) Reset() {
@@ -760,6 +762,13 @@ func (x *PeerStatus) GetStallPercent() uint32 {
 func (x *PeerStatus) GetIsDiskFull() bool {
 	if x != nil {
 		return x.IsDiskFull
+	}
+	return false
+}
+
+func (x *PeerStatus) GetLacksOtherReplica() bool {
+	if x != nil {
+		return x.LacksOtherReplica
 	}
 	return false
 }
@@ -1157,7 +1166,7 @@ const file_ampgrant_replica_v1_replica_proto_rawDesc = "" +
 	"\x04vote\x18\x06 \x01(\x04R\x04vote\x120\n" +
 	"\x04last\x18\a \x01(\v2\x1c.ampgrant.replica.v1.EntryIDR\x04last\x12>\n" +
 	"\vreplacement\x18\b \x01(\v2\x1c.ampgrant.replica.v1.EntryIDR\vreplacement\x12:\n" +
-	"\x06steady\x18\t \x01(\v2\".ampgrant.replica.v1.SteadyReadingR\x06steady\"\xaf\t\n" +
+	"\x06steady\x18\t \x01(\v2\".ampgrant.replica.v1.SteadyReadingR\x06steady\"\xdf\t\n" +
 	"\n" +
 	"PeerStatus\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12;\n" +
@@ -1191,7 +1200,8 @@ const file_ampgrant_replica_v1_replica_proto_rawDesc = "" +
 	"effectHash\x12#\n" +
 	"\rstall_percent\x18( \x01(\rR\fstallPercent\x12 \n" +
 	"\fis_disk_full\x18) \x01(\bR\n" +
-	"isDiskFull\"\x95\x01\n" +
+	"isDiskFull\x12.\n" +
+	"\x13lacks_other_replica\x18* \x01(\bR\x11lacksOtherReplica\"\x95\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10STATE_RECOVERING\x10\x01\x12\x11\n" +

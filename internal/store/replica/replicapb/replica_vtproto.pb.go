@@ -177,6 +177,7 @@ func (m *PeerStatus) CloneVT() *PeerStatus {
 	r.EffectHash = m.EffectHash.CloneVT()
 	r.StallPercent = m.StallPercent
 	r.IsDiskFull = m.IsDiskFull
+	r.LacksOtherReplica = m.LacksOtherReplica
 	if rhs := m.Configurations; rhs != nil {
 		tmpContainer := make([]*Configuration, len(rhs))
 		for k, v := range rhs {
@@ -609,6 +610,9 @@ func (this *PeerStatus) EqualVT(that *PeerStatus) bool {
 		return false
 	}
 	if this.IsDiskFull != that.IsDiskFull {
+		return false
+	}
+	if this.LacksOtherReplica != that.LacksOtherReplica {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1173,6 +1177,18 @@ func (m *PeerStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LacksOtherReplica {
+		i--
+		if m.LacksOtherReplica {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.IsDiskFull {
 		i--
@@ -1919,6 +1935,9 @@ func (m *PeerStatus) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StallPercent))
 	}
 	if m.IsDiskFull {
+		n += 3
+	}
+	if m.LacksOtherReplica {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3623,6 +3642,26 @@ func (m *PeerStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDiskFull = bool(v != 0)
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksOtherReplica", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksOtherReplica = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
