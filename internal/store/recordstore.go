@@ -45,6 +45,10 @@ func (c recordControl) GetRecordGroup() (group *wire.RecordGroup, leaderTerm uin
 	return c.machine.state.GetRecordGroup(), leaderTerm
 }
 
+func (c recordControl) GetClusterVersion() uint32 {
+	return readState(c.machine, (*state.State).GetClusterVersion)
+}
+
 func (c recordControl) CommitGroupChange(ctx context.Context, leaderTerm uint64, change *wire.RecordGroupChange) error {
 	term, _ := c.machine.getTerm()
 	if term == nil || term.number != leaderTerm {

@@ -154,7 +154,7 @@ func waitForListener(t *testing.T, address string) (listener net.Listener) {
 	return listener
 }
 
-func TestReleasedClusterResumesAtTheCurrentVersion(t *testing.T) {
+func TestReleasedClusterResumesAtTheEarliestSupportedVersion(t *testing.T) {
 	directory := extractReleasedCluster(t)
 	startNode := func(name string) *node.Node {
 		started, err := node.Start(node.Options{CredentialsDirectory: filepath.Join(directory, name, "credentials"), LogLevel: "error"})
@@ -182,7 +182,7 @@ func TestReleasedClusterResumesAtTheCurrentVersion(t *testing.T) {
 	var backup bytes.Buffer
 	require.Eventually(t, func() bool {
 		backup.Reset()
-		return api.Backup(ctx, adminCaller, &backup) == nil && decodeBackup(t, backup.Bytes()).FormatVersion == wire.Version
+		return api.Backup(ctx, adminCaller, &backup) == nil && decodeBackup(t, backup.Bytes()).FormatVersion == wire.MinPeerVersion
 	}, testTimeout, pollInterval)
 	assertSameConfiguration(t, decodeBackup(t, readReleasedBackup(t, directory)), decodeBackup(t, backup.Bytes()))
 	identity, err := os.ReadFile(filepath.Join(directory, "store-1", "data", "raft", "identity.json"))

@@ -231,7 +231,7 @@ func TestRestoreStartsANewGeneration(t *testing.T) {
 		"checksum":        corrupt,
 		"truncated":       backup.Bytes()[:20],
 		"not an ampgrant": make([]byte, 100),
-		"this build":      []byte("ampgrant-backup 6\n"),
+		"this build":      fmt.Appendf(nil, "ampgrant-backup %d\n", wire.Version+1),
 	} {
 		_, err := store.PlanRestore(writeBackupFile(t, file), nil)
 		assert.ErrorContains(t, err, expected)

@@ -8,7 +8,8 @@ package wire
 //   - 3: all that CHANGELOG.md lists for the third release.
 //   - 4: all that CHANGELOG.md lists for the fourth release.
 //   - 5: all that CHANGELOG.md lists for the fifth release.
-const Version uint32 = 5
+//   - 6: all that CHANGELOG.md lists for the sixth release.
+const Version uint32 = 6
 
 // MinPeerVersion is the lowest Version of a node that this build connects to. A cluster with an earlier version rises to it at
 // once, and to a later one only when an admin finalizes the upgrade. After the fifth release it is that of the previous release.

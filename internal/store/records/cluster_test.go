@@ -105,6 +105,8 @@ func (m *member) GetStatus() replica.Status {
 	return status
 }
 
+func (*member) GetClusterVersion() uint32 { return wire.Version }
+
 func (m *member) GetRecordGroup() (group *wire.RecordGroup, leaderTerm uint64) {
 	c := m.cluster
 	c.mutex.Lock()

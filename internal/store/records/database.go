@@ -183,13 +183,19 @@ func (d *database) writeBatch(position *wire.RecordPosition, change func(kv.Writ
 	return batch.Commit(pebble.NoSync)
 }
 
-func newPosition(groupID string, entryCount uint64) *wire.RecordPosition {
-	return &wire.RecordPosition{GroupId: groupID, EntryCount: entryCount, FormatVersion: recordstate.FormatVersion}
+// newPosition returns the position of an empty database.
+func newPosition(groupID string) *wire.RecordPosition {
+	return &wire.RecordPosition{GroupId: groupID, FormatVersion: recordstate.FirstFormatVersion}
+}
+
+// advancePosition returns the position after entry.
+func advancePosition(position *wire.RecordPosition, entry *wire.RecordEntry) *wire.RecordPosition {
+	return &wire.RecordPosition{GroupId: position.GroupId, EntryCount: entry.Number, FormatVersion: max(position.FormatVersion, entry.FormatVersion)}
 }
 
 // readPosition returns the position of an empty database of the group if none is stored.
 func readPosition(source kv.Reader, groupID string) (*wire.RecordPosition, error) {
-	position := newPosition(groupID, 0)
+	position := newPosition(groupID)
 	encoded, err := source.Get(positionKey)
 	if err != nil {
 		return nil, err
@@ -219,7 +225,7 @@ func (d *database) applyEntry(position *wire.RecordPosition, data []byte) (appli
 	case entry.Number > position.EntryCount+1:
 		return applied, fmt.Errorf("%w: entry %d follows a database that ends at entry %d", errCorrupt, entry.Number, position.EntryCount)
 	}
-	applied = appliedEntry{position: newPosition(position.GroupId, entry.Number), term: entry.Term}
+	applied = appliedEntry{position: advancePosition(position, entry), term: entry.Term}
 	err = d.writeBatch(applied.position, func(store kv.Writer) (err error) {
 		applied.Effects, err = recordstate.Apply(store, entry)
 		return err

@@ -62,7 +62,7 @@ type group struct {
 func createGroup(config Config, groupID, address string) error {
 	name := config.Node.Name
 	return replica.Bootstrap(buildGroupPath(config.DataDirectory, groupID), name, groupID, map[string]string{name: address},
-		func(output io.Writer) error { return writeSnapshot(output, newPosition(groupID, 0)) })
+		func(output io.Writer) error { return writeSnapshot(output, newPosition(groupID)) })
 }
 
 // run opens the directory, calls onOpen, and replicates until g.ctx ends or the replica fails.

@@ -31,8 +31,10 @@ type leaderTerm struct {
 	mutex sync.Mutex
 	// entryCount includes the proposed entries. The log commits a prefix of a term's proposals, so they can be numbered in advance.
 	entryCount uint64
-	waiters    map[uint64]chan<- []*wire.RecordResult
-	leases     *outbox.LeaseTable
+	// formatVersion is that of the latest proposed entry.
+	formatVersion uint32
+	waiters       map[uint64]chan<- []*wire.RecordResult
+	leases        *outbox.LeaseTable
 	// streamNumbers has each client's latest stream.
 	streamNumbers map[uint64]uint64
 }
@@ -43,8 +45,9 @@ type clientStream struct {
 }
 
 func newLeaderTerm(g *group, number uint64) *leaderTerm {
+	position := g.machine.getPosition()
 	t := &leaderTerm{
-		group: g, number: number, entryCount: g.machine.getPosition().EntryCount,
+		group: g, number: number, entryCount: position.EntryCount, formatVersion: position.FormatVersion,
 		waiters: map[uint64]chan<- []*wire.RecordResult{}, leases: outbox.NewLeaseTable(time.Now()), streamNumbers: map[uint64]uint64{},
 	}
 	t.ctx, t.cancel = context.WithCancel(g.ctx)
@@ -54,6 +57,7 @@ func newLeaderTerm(g *group, number uint64) *leaderTerm {
 // submitCommands renews or ends the client's lease, and proposes commands. The returned channel gets
 // their results, unless the term ends first.
 func (t *leaderTerm) submitCommands(stream clientStream, commands []*wire.RecordCommand, isClosing bool) (<-chan []*wire.RecordResult, error) {
+	clusterVersion := t.group.config.Control.GetClusterVersion()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if stream.number < t.streamNumbers[stream.clientID] {
@@ -70,8 +74,9 @@ func (t *leaderTerm) submitCommands(stream clientStream, commands []*wire.Record
 		close(results)
 		return results, nil
 	}
+	t.formatVersion = recordstate.SelectFormatVersion(t.formatVersion, clusterVersion)
 	entry := &wire.RecordEntry{
-		FormatVersion: recordstate.FormatVersion, Term: t.number, Number: t.entryCount + 1, UnixMicros: now.UnixMicro(),
+		FormatVersion: t.formatVersion, Term: t.number, Number: t.entryCount + 1, UnixMicros: now.UnixMicro(),
 		BillingQuotaBytes: t.group.config.BillingQuotaBytes, Commands: commands,
 	}
 	t.group.machine.mutex.Lock()

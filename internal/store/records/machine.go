@@ -47,7 +47,7 @@ type machine struct {
 func openMachine(engine engineConfig, groupPath, groupID string, handleEntry func(appliedEntry)) (*machine, error) {
 	m := &machine{
 		engine: engine, groupPath: groupPath, handleEntry: handleEntry,
-		spools: map[*spool]struct{}{}, position: newPosition(groupID, 0), advanced: make(chan struct{}),
+		spools: map[*spool]struct{}{}, position: newPosition(groupID), advanced: make(chan struct{}),
 	}
 	opened, err := openCurrentDatabase(engine, groupPath)
 	if err != nil {

@@ -173,7 +173,7 @@ func TestMissingEntryStopsTheMachine(t *testing.T) {
 	later, err := (&wire.RecordEntry{Number: 2, FormatVersion: recordstate.FormatVersion + 1}).MarshalVT()
 	require.NoError(t, err)
 	err = m.Apply([][]byte{later})
-	require.ErrorContains(t, err, "format_version 2")
+	require.ErrorContains(t, err, fmt.Sprint("format_version ", recordstate.FormatVersion+1))
 	require.NotErrorIs(t, err, errCorrupt, "the data of a later release must be kept")
 }
 

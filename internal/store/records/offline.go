@@ -122,7 +122,7 @@ func (d *database) loadBackup(groupID string, export io.Reader, entries iter.Seq
 		}
 	}
 	// An entry count of 0 would pass for the empty database of a member that joins later.
-	position = newPosition(groupID, position.EntryCount+1)
+	position = &wire.RecordPosition{GroupId: groupID, EntryCount: position.EntryCount + 1, FormatVersion: position.FormatVersion}
 	return position, d.writeBatch(position, outbox.HoldMessages)
 }
 
@@ -203,7 +203,7 @@ func (r logReader) Apply(proposals [][]byte) error {
 			return err
 		}
 		if entry.Number == r.Position.EntryCount+1 {
-			r.entries, r.Position = append(r.entries, data), newPosition(r.Position.GroupId, entry.Number)
+			r.entries, r.Position = append(r.entries, data), advancePosition(r.Position, entry)
 		}
 	}
 	return nil

@@ -41,6 +41,8 @@ type Control interface {
 	GetStatus() replica.Status
 	// GetRecordGroup returns the group in the local state, and the term in which this member leads, or 0.
 	GetRecordGroup() (group *wire.RecordGroup, leaderTerm uint64)
+	// GetClusterVersion returns the version of the local state.
+	GetClusterVersion() uint32
 	// CommitGroupChange returns once change is applied, or leaderTerm has ended.
 	CommitGroupChange(ctx context.Context, leaderTerm uint64, change *wire.RecordGroupChange) error
 	// AuthorizeAdmin returns nil if caller may read and change the billing outbox.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // Machines differ, and a virtual one can lose half of its cores to other tenants. Its controller still answers in time, but its
@@ -34,6 +35,9 @@ func (c *Controller) getSharePercent() int {
 
 // FindShareChange returns at most one ACTION_SET_SHARE, and prefers a reduction. It ignores controllers without a usage.
 func (p *AssignmentPlan) FindShareChange(usages map[ControllerID]CPUUsage) *wire.ControllerCommand {
+	if p.fleet.IsReplaying(migrate.EqualControllerShares) {
+		return nil
+	}
 	loads := slices.DeleteFunc(slices.Clone(p.Loads), func(load *ControllerLoad) bool {
 		_, hasUsage := usages[load.controller.ID]
 		return !hasUsage

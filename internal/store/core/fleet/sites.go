@@ -58,7 +58,7 @@ func (d *Depot) BuildClosureUpdate() *wire.DepotUpdate {
 }
 
 // EndDelegatedRecords replaces what the site may have changed without the store by the worst case.
-func (d *Depot) EndDelegatedRecords(nextEpoch uint64) {
+func (d *Depot) EndDelegatedRecords(doubtEpoch uint64) {
 	records := d.GetWritableRecords()
 	for index, slot := range d.DecodeLayout().Slots {
 		r := &records[index]
@@ -71,7 +71,7 @@ func (d *Depot) EndDelegatedRecords(nextEpoch uint64) {
 			deviceState.MayLackGuard, deviceState.Handover = true, cmp.Or(deviceState.Handover, &chargerpb.OcppHandover{})
 			// A failed write may have deleted either of its profiles (O6).
 			deviceState.Handover.IsGuardUnconfirmed, deviceState.Handover.MayLackLease = true, true
-			deviceState.Handover.ProfileDoubtEpoch = nextEpoch
+			deviceState.Handover.ProfileDoubtEpoch = max(deviceState.Handover.ProfileDoubtEpoch, doubtEpoch)
 			d.WriteBinding(&wire.ChargerRecord{Index: uint32(index), OcppDeviceState: facts.AppendMessage(nil, deviceState)})
 		}
 	}

@@ -114,3 +114,21 @@ const (
 	// BalancingByWorkAtOnce moves all of an overloaded controller's excess depots with the entry that measures their work.
 	BalancingByWorkAtOnce = Behavior(Version4)
 )
+
+// The behaviours of the control state that end with v0.5.0.
+const (
+	// EqualControllerShares knows no ACTION_SET_SHARE, so each controller has the same share of the depots.
+	EqualControllerShares = Behavior(Version5)
+	// UndatedProfileDoubts stores no profile_doubt_epoch when a delegation is closed.
+	UndatedProfileDoubts = Behavior(Version5)
+	// AdditionsKeepVerification lets a held depot stay verified when a charger is added to it.
+	AdditionsKeepVerification = Behavior(Version5)
+)
+
+// The behaviours of the record store that end with v0.5.0. They apply by the format version of a record entry.
+const (
+	// NoLateReports keeps no position of a former owner's reports, and so drops their events and their sessions without an id.
+	NoLateReports = Behavior(Version5)
+	// NoIdleRegisters counts unreported energy only by the registers at the starts of sessions.
+	NoIdleRegisters = Behavior(Version5)
+)

@@ -9,4 +9,5 @@ const (
 	Version3
 	Version4
 	Version5
+	Version6
 )

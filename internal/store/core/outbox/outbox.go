@@ -37,8 +37,10 @@ const (
 
 // Environment is what a log entry adds to its commands.
 type Environment struct {
-	UnixMicros int64
-	QuotaBytes uint64
+	// FormatVersion selects the migrate.Behavior values that apply.
+	FormatVersion uint32
+	UnixMicros    int64
+	QuotaBytes    uint64
 }
 
 // Effects is the output of one command. The caller must not modify it.

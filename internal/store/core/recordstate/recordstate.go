@@ -10,11 +10,25 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/core/energy"
 	"github.com/veltra-depots/ampgrant/internal/store/core/eventlog"
 	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 	"github.com/veltra-depots/ampgrant/internal/store/core/outbox"
 )
 
-// FormatVersion is that of the entries, the keys and the exports.
-const FormatVersion = 1
+// The format versions of the entries, the keys and the exports. A database has the highest version of its entries.
+const (
+	// FirstFormatVersion is that of cluster version 5. Later format versions equal the cluster version.
+	FirstFormatVersion uint32 = 1
+	// FormatVersion is the highest that this build supports.
+	FormatVersion = wire.Version
+)
+
+// SelectFormatVersion returns the version for the next entry of a database with storedVersion. It never falls.
+func SelectFormatVersion(storedVersion, clusterVersion uint32) uint32 {
+	if clusterVersion <= migrate.Version5 {
+		return storedVersion
+	}
+	return max(storedVersion, clusterVersion)
+}
 
 // CheckVersion refuses data of a later release.
 func CheckVersion(subject string, formatVersion uint32) error {
@@ -63,7 +77,7 @@ func Apply(store kv.Writer, entry *wire.RecordEntry) (Effects, error) {
 	if err := CheckVersion("the record entry", entry.FormatVersion); err != nil {
 		return effects, err
 	}
-	environment := outbox.Environment{UnixMicros: entry.UnixMicros, QuotaBytes: entry.BillingQuotaBytes}
+	environment := outbox.Environment{FormatVersion: entry.FormatVersion, UnixMicros: entry.UnixMicros, QuotaBytes: entry.BillingQuotaBytes}
 	for index, command := range entry.Commands {
 		var err error
 		if batch := command.GetBatch(); batch != nil {

@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -264,7 +265,7 @@ func (m *model) listExpectedRuleIDs(t *rapid.T, assignment *wire.Assignment) (ac
 
 func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	_, err := state.New(nil).Apply(&wire.Entry{FormatVersion: state.FormatVersion + 1})
-	require.ErrorContains(t, err, "format version 6")
+	require.ErrorContains(t, err, fmt.Sprint("format version ", state.FormatVersion+1))
 	_, err = state.Restore(&wire.Snapshot{})
 	require.ErrorContains(t, err, "format version 0")
 }

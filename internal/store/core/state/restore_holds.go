@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/core/access"
 	"github.com/veltra-depots/ampgrant/internal/store/core/fleet"
 	"github.com/veltra-depots/ampgrant/internal/store/core/maputil"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 	"github.com/veltra-depots/ampgrant/internal/store/core/refusals"
 )
 
@@ -92,7 +93,7 @@ func (s *State) holdEditedDepots(plan *fleet.TopologyPlan) {
 		for _, charger := range edit.NewConfig.GetChargers() {
 			home := s.fleet.Chargers.GetCharger(charger.Id).CountingDepot
 			// A verified depot may still be held for another. Neither its evidence nor its attestation covers an added charger.
-			if home == nil && s.getHold(edit.ID).GetIsVerified() {
+			if home == nil && s.getHold(edit.ID).GetIsVerified() && !s.isReplaying(migrate.AdditionsKeepVerification) {
 				s.putHold(&wire.RestoreHold{DepotId: edit.ID})
 			}
 			if home == nil || home.ID == edit.ID {

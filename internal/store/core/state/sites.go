@@ -7,6 +7,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/fleet"
 	"github.com/veltra-depots/ampgrant/internal/store/core/maputil"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 	"github.com/veltra-depots/ampgrant/internal/store/core/refusals"
 )
 
@@ -139,7 +140,11 @@ func (s *State) closeSite(write *wire.Write, depotID string) *wire.WriteResult {
 func (s *State) closeDelegation(target *fleet.Depot, closer *fleet.Controller) {
 	s.revision++
 	target.Delegation = nil
-	target.EndDelegatedRecords(s.revision)
+	doubtEpoch := s.revision
+	if s.isReplaying(migrate.UndatedProfileDoubts) {
+		doubtEpoch = 0
+	}
+	target.EndDelegatedRecords(doubtEpoch)
 	s.unregisterSites(target.ID, closer)
 	if closer != nil && !closer.IsDraining && target.AllowsSite() {
 		s.startEpoch(target, closer)

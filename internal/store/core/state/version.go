@@ -22,6 +22,8 @@ const (
 	Version4 = migrate.Version4
 	// Version5 is the behaviour of the fifth release.
 	Version5 = migrate.Version5
+	// Version6 is the behaviour of the sixth release.
+	Version6 = migrate.Version6
 	// FormatVersion is the highest cluster version that this build supports.
 	FormatVersion = wire.Version
 )

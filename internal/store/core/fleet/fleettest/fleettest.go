@@ -57,7 +57,7 @@ func NewConfig(id, region string, chargerCount int) *wire.Depot {
 
 // NewFleet returns a fleet of the given depots, with a Host.
 func NewFleet(configs ...*wire.Depot) *fleet.Fleet {
-	built := fleet.New(migrate.Version5)
+	built := fleet.New(migrate.Version6)
 	built.Host = &Host{}
 	for _, config := range configs {
 		layout := (&fleet.Depot{ID: config.Id}).DecodeLayout()
