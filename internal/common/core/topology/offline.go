@@ -1,7 +1,6 @@
 package topology
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
@@ -56,36 +55,27 @@ func (d *Depot) validateSite() error {
 
 const offlineRisk = "it may draw that much through an outage, whatever cap is saved meanwhile"
 
-// CompareOfflineLimits finds the changes that let any chargers keep more current without a lease. It needs no chargers.
-func CompareOfflineLimits(before, after *Depot) []Loosening {
+// CompareOfflineLimits finds the changes that let any chargers keep more current without a lease. It needs no
+// chargers. newIDs maps the id of each circuit of before to that of its successor in after, if it has one.
+func CompareOfflineLimits(before, after *Depot, newIDs map[string]string) []Loosening {
 	if !after.HasOfflineLimit() {
 		return nil
 	}
 	oldCircuits, newCircuits := before.indexCircuitsByID(), after.indexCircuitsByID()
 	c := comparison{subject: "depot " + after.ID}
 	c.compareOfflineLimit("offline_percent", before.OfflinePercent, after.OfflinePercent, false)
-	// A circuit whose id is in only one of the two depots may have been renamed.
-	highestRemovedAmps, lowestAddedAmps := int32(-1), int32(MaxCircuitAmps+1)
-	for _, circuit := range before.Circuits {
-		if newCircuits[circuit.ID] == nil {
-			highestRemovedAmps = max(highestRemovedAmps, getOrDefault(circuit.OfflineAmps, -1))
+	oldIDs := map[string]string{}
+	for _, old := range before.Circuits {
+		successor := &Circuit{}
+		if c.subject = NameCircuit(before.ID, old.ID); newIDs[old.ID] != "" {
+			successor = newCircuits[newIDs[old.ID]]
+			c.subject, oldIDs[successor.ID] = NameCircuit(after.ID, successor.ID), old.ID
 		}
+		c.compareOfflineLimit("offline_amps", old.OfflineAmps, successor.OfflineAmps, before.hasOfflineLimitFrom(old.Parent, oldCircuits))
 	}
-	for _, circuit := range after.Circuits {
-		c.subject = NameCircuit(after.ID, circuit.ID)
-		old := oldCircuits[circuit.ID]
-		if old == nil && circuit.OfflineAmps != nil {
-			if lowestAddedAmps = min(lowestAddedAmps, *circuit.OfflineAmps); *circuit.OfflineAmps <= highestRemovedAmps {
-				continue
-			}
-		}
-		old = cmp.Or(old, &Circuit{Parent: circuit.Parent})
-		c.compareOfflineLimit("offline_amps", old.OfflineAmps, circuit.OfflineAmps, before.hasOfflineLimitFrom(old.Parent, oldCircuits))
-	}
-	for _, circuit := range before.Circuits {
-		if newCircuits[circuit.ID] == nil && getOrDefault(circuit.OfflineAmps, lowestAddedAmps) < lowestAddedAmps {
-			c.subject = NameCircuit(before.ID, circuit.ID)
-			c.compareOfflineLimit("offline_amps", circuit.OfflineAmps, nil, false)
+	for _, added := range after.Circuits {
+		if c.subject = NameCircuit(after.ID, added.ID); oldIDs[added.ID] == "" {
+			c.compareOfflineLimit("offline_amps", nil, added.OfflineAmps, before.hasOfflineLimitFrom(oldIDs[added.Parent], oldCircuits))
 		}
 	}
 	return c.loosenings

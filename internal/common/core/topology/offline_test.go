@@ -69,7 +69,7 @@ func TestOnlyAHigherOfflineLimitIsALoosening(t *testing.T) {
 		require.NoError(t, err, name)
 
 		fields := ""
-		for _, loosening := range topology.CompareOfflineLimits(before, after) {
+		for _, loosening := range topology.CompareOfflineLimits(before, after, map[string]string{"main": "main", "panel": after.Circuits[1].ID}) {
 			fields += loosening.Field
 		}
 		assert.Equal(t, test.expectedField, fields, name)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // assumptionCheck pairs each depot, circuit and charger of a change with its earlier
@@ -14,25 +15,26 @@ type assumptionCheck struct {
 	loosenings []topology.Loosening
 }
 
-// FindLoosenedAssumptions depends on its arguments only.
-func FindLoosenedAssumptions(plan *TopologyPlan, removed RemovedElements) []topology.Loosening {
-	check := &assumptionCheck{plan: plan}
+// FindLoosenedAssumptions depends only on plan, the removed elements and the cluster version.
+func (f *Fleet) FindLoosenedAssumptions(plan *TopologyPlan) []topology.Loosening {
+	check, pairsRenames := &assumptionCheck{plan: plan}, !f.IsReplaying(migrate.UnpairedRenames)
 	for _, edit := range plan.Edits {
 		if edit.OldConfig == nil {
 			check.addLoosenings(topology.CompareDepots(nil, new(edit.NewConfig.DecodeSettings())))
 			continue
 		}
-		for _, successor := range append(plan.listNewSuccessors(edit.OldConfig), edit) {
-			if successor.NewConfig != nil {
-				check.addLoosenings(compareDepots(edit.OldConfig, successor.NewConfig))
-				check.addLoosenings(compareOfflineLimits(edit.OldConfig, successor.NewConfig))
-			}
+		if destinations := append(plan.listNewSuccessors(edit.OldConfig), edit); pairsRenames {
+			check.checkDepot(edit, destinations)
+		} else {
+			check.checkUnpairedDepot(edit, destinations)
 		}
-		check.checkCircuits(edit)
 		check.checkChargers(edit)
 	}
 	check.addLoosenings(plan.listLostReadings())
-	check.addLoosenings(removed.findOmissions(plan))
+	check.addLoosenings(f.Removed.findOmissions(plan))
+	if pairsRenames {
+		check.addLoosenings(f.Removed.findRenamedOmissions(plan))
+	}
 	return check.loosenings
 }
 
@@ -46,13 +48,6 @@ func compareDepots(before, after *wire.Depot) []topology.Loosening {
 		decodeAfter = after.Decode
 	}
 	return topology.CompareDepots(new(before.DecodeSettings()), new(decodeAfter()))
-}
-
-func compareOfflineLimits(before, after *wire.Depot) []topology.Loosening {
-	if !after.HasOfflineLimit() {
-		return nil
-	}
-	return topology.CompareOfflineLimits(new(before.DecodeCircuits()), new(after.DecodeCircuits()))
 }
 
 func compareCircuits(depotID string, before, after *wire.Circuit) []topology.Loosening {
@@ -91,7 +86,7 @@ func (c *assumptionCheck) checkMove(edit *DepotEdit, before, after *wire.Charger
 // listNewSuccessors returns the new depots that get a charger of source. Each may be its site under another id.
 func (p *TopologyPlan) listNewSuccessors(source *wire.Depot) (successors []*DepotEdit) {
 	isListed := map[*DepotEdit]bool{}
-	for _, charger := range source.Chargers {
+	for _, charger := range source.GetChargers() {
 		if destination := p.Arrivals[charger.Id]; destination != nil && destination.OldConfig == nil && !isListed[destination] {
 			isListed[destination], successors = true, append(successors, destination)
 		}
@@ -99,30 +94,46 @@ func (p *TopologyPlan) listNewSuccessors(source *wire.Depot) (successors []*Depo
 	return successors
 }
 
-// checkCircuits compares each circuit of the old config with the one that has its id. If there is none, the
-// circuit may have been renamed, or its row may have been lost, which leaves its fuse without protection.
-func (c *assumptionCheck) checkCircuits(edit *DepotEdit) {
-	var removed []*wire.Circuit
-	for _, circuit := range edit.OldConfig.Circuits {
-		if kept := edit.GetNewView().getCircuit(circuit.Id); kept != nil {
-			c.addLoosenings(compareCircuits(edit.ID, circuit, kept))
-			c.checkParent(edit, circuit, kept)
-		} else {
-			removed = append(removed, circuit)
+// checkDepot compares the old config with each of destinations, and each of its circuits with its successor.
+func (c *assumptionCheck) checkDepot(edit *DepotEdit, destinations []*DepotEdit) {
+	successors := c.plan.findSuccessors(edit, destinations)
+	for _, destination := range destinations {
+		if destination.NewConfig == nil {
+			continue
+		}
+		c.addLoosenings(compareDepots(edit.OldConfig, destination.NewConfig))
+		if destination.NewConfig.HasOfflineLimit() {
+			c.addLoosenings(topology.CompareOfflineLimits(new(edit.OldConfig.DecodeCircuits()), new(destination.NewConfig.DecodeCircuits()), successors.listNewIDs(destination)))
 		}
 	}
-	if len(removed) > 0 {
-		c.checkRemovedCircuits(edit, removed)
+	hasLostCircuit := false
+	for _, circuit := range edit.OldConfig.Circuits {
+		successor, exists := successors[circuit.Id]
+		if hasLostCircuit = hasLostCircuit || !exists; exists {
+			c.checkSuccessor(edit, circuit, successor)
+			c.checkParent(circuit, successor, successors[circuit.Parent])
+		}
+	}
+	if hasLostCircuit {
+		c.checkLostCircuits(edit, successors)
 	}
 }
 
-// checkParent finds a circuit whose load no longer counts on its former parent.
-func (c *assumptionCheck) checkParent(edit *DepotEdit, before, after *wire.Circuit) {
-	view := edit.GetNewView()
-	if before.Parent == after.Parent || view.getCircuit(before.Parent) == nil || view.CoversCircuit(&wire.Scope{Circuit: before.Parent}, after.Id) {
-		return
+// checkSuccessor says of a circuit under another id what it was compared with.
+func (c *assumptionCheck) checkSuccessor(edit *DepotEdit, circuit *wire.Circuit, successor circuitSuccessor) {
+	for _, loosening := range compareCircuits(successor.destination.ID, circuit, successor.circuit) {
+		if successor.destination != edit || successor.circuit.Id != circuit.Id {
+			loosening.Risk = "it takes the place of " + topology.NameCircuit(edit.ID, circuit.Id) + "; " + loosening.Risk
+		}
+		c.loosenings = append(c.loosenings, loosening)
 	}
-	c.addLostAncestor(topology.NameCircuit(edit.ID, after.Id), "parent", before.Parent, cmp.Or(after.Parent, "none"))
+}
+
+// checkParent finds a circuit whose load no longer counts on the successor of its former parent.
+func (c *assumptionCheck) checkParent(before *wire.Circuit, after, parent circuitSuccessor) {
+	if parent.destination == after.destination && !after.destination.GetNewView().CoversCircuit(&wire.Scope{Circuit: parent.circuit.Id}, after.circuit.Id) {
+		c.addLostAncestor(topology.NameCircuit(after.destination.ID, after.circuit.Id), "parent", before.Parent, cmp.Or(after.circuit.Parent, "none"))
+	}
 }
 
 func (c *assumptionCheck) addLostAncestor(subject, field, oldCircuitID, newCircuitID string) {

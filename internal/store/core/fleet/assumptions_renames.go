@@ -2,47 +2,30 @@ package fleet
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
-// checkRemovedCircuits requires a successor that is as safe for each circuit whose id has gone while its
-// chargers or its base load remain. The successor of a circuit with chargers is above all of them.
-func (c *assumptionCheck) checkRemovedCircuits(edit *DepotEdit, removed []*wire.Circuit) {
+// checkLostCircuits finds the circuits without a successor whose chargers or base load remain.
+func (c *assumptionCheck) checkLostCircuits(edit *DepotEdit, successors successorTable) {
 	commonAncestors, addedBaseLoadAmps := c.plan.findCommonAncestors(edit), c.sumAddedBaseLoad(edit)
-	var vacated []*wire.Circuit
-	for _, circuit := range removed {
-		candidates, hasChargers := commonAncestors[circuit.Id]
-		if root := edit.GetNewView().getCircuit(""); !hasChargers && circuit.Parent == "" && root != nil {
-			candidates = []*wire.Circuit{root}
-		} else if !hasChargers {
-			vacated = append(vacated, circuit)
-			continue
-		}
-		addedBaseLoadAmps -= int64(circuit.MaxBaseLoadAmps)
-		candidates = slices.DeleteFunc(slices.Clone(candidates), func(candidate *wire.Circuit) bool { return candidate.RatingAmps > circuit.RatingAmps })
-		if len(candidates) == 0 {
-			c.loosenings = append(c.loosenings, newRemoval(edit.ID, circuit, "rating_amps", circuit.RatingAmps,
-				"the circuit is removed, and its chargers share no other with at most that rating"))
-		} else if index := slices.IndexFunc(candidates, func(candidate *wire.Circuit) bool { return candidate.MaxBaseLoadAmps >= circuit.MaxBaseLoadAmps }); index < 0 {
-			c.loosenings = append(c.loosenings, newLostBaseLoad(edit.ID, circuit))
-		} else if percent := circuit.ResolveMaxOverloadPercent(); !slices.ContainsFunc(candidates, func(candidate *wire.Circuit) bool {
-			return candidate.ResolveMaxOverloadPercent() <= percent
-		}) {
-			c.loosenings = append(c.loosenings, newRemoval(edit.ID, circuit, "max_overload_percent", percent, "the circuit is removed, and its successor allows more"))
-		} else if successor := candidates[index]; edit.OldPaths[successor.Id] == nil {
-			c.loosenings = append(c.loosenings, topology.CompareMeters(edit.ID, new(circuit.Decode()), new(successor.Decode()))...)
+	for _, circuit := range edit.OldConfig.Circuits {
+		if _, exists := successors[circuit.Id]; exists && edit.GetNewView().getCircuit(circuit.Id) == nil {
+			addedBaseLoadAmps -= int64(circuit.MaxBaseLoadAmps)
 		}
 	}
-	for _, circuit := range vacated {
+	for _, circuit := range edit.OldConfig.Circuits {
+		_, hasChargers := commonAncestors[circuit.Id]
+		switch _, exists := successors[circuit.Id]; {
+		case exists:
+		case hasChargers:
+			c.loosenings = append(c.loosenings, newRemoval(edit.ID, circuit, "rating_amps", circuit.RatingAmps, "the circuit is removed, and its chargers share no other"))
 		// A removed depot has no circuit left that could carry this load.
-		if circuit.MaxBaseLoadAmps == 0 || edit.NewConfig == nil && len(commonAncestors) == 0 {
-			continue
-		}
-		if addedBaseLoadAmps -= int64(circuit.MaxBaseLoadAmps); addedBaseLoadAmps < 0 {
-			c.loosenings = append(c.loosenings, newLostBaseLoad(edit.ID, circuit))
+		case circuit.MaxBaseLoadAmps > 0 && (edit.NewConfig != nil || len(commonAncestors) > 0):
+			if addedBaseLoadAmps -= int64(circuit.MaxBaseLoadAmps); addedBaseLoadAmps < 0 {
+				c.loosenings = append(c.loosenings, newLostBaseLoad(edit.ID, circuit))
+			}
 		}
 	}
 }

@@ -104,8 +104,7 @@ func (r RemovedElements) findOmissions(plan *TopologyPlan) (loosenings []topolog
 
 // findRenamedDepot returns a new depot that gets a charger of entry, if entry is a whole depot, or nil.
 func (p *TopologyPlan) findRenamedDepot(entry *wire.Depot) *DepotEdit {
-	hasRoot := slices.ContainsFunc(entry.Circuits, func(circuit *wire.Circuit) bool { return circuit.Parent == "" })
-	if successors := p.listNewSuccessors(entry); hasRoot && len(successors) > 0 {
+	if successors := p.listNewSuccessors(entry); isWholeDepot(entry) && len(successors) > 0 {
 		return successors[0]
 	}
 	return nil

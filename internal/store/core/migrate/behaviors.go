@@ -117,6 +117,12 @@ const (
 
 // The behaviours of the control state that end with v0.5.0.
 const (
+	// UncheckedSiteBudgets ignores a site's withdrawal of its reports, clamps them to the rating alone, and takes a delegated fallback for a granted one.
+	UncheckedSiteBudgets = Behavior(Version5)
+	// ReachableOfflineSites divides totals as if a site in an outage could hear its budgets, and keeps nothing of an outdated report.
+	ReachableOfflineSites = Behavior(Version5)
+	// UnpairedRenames compares a renamed circuit in only some of its fields, and recognizes a removed depot only by its ids.
+	UnpairedRenames = Behavior(Version5)
 	// EqualControllerShares knows no ACTION_SET_SHARE, so each controller has the same share of the depots.
 	EqualControllerShares = Behavior(Version5)
 	// UndatedProfileDoubts stores no profile_doubt_epoch when a delegation is closed.

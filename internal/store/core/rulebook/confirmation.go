@@ -37,7 +37,7 @@ func (b *Book) checkConfirmations(plan *fleet.TopologyPlan, change *wire.Topolog
 func (b *Book) checkLoosening(plan *fleet.TopologyPlan) *wire.Refusal {
 	refusal := &wire.Refusal{Code: wire.Refusal_CODE_CONFLICT}
 	var clauses []string
-	if loosenings := fleet.FindLoosenedAssumptions(plan, b.Fleet.Removed); len(loosenings) > 0 && !b.Fleet.IsReplaying(migrate.UnconfirmedAssumptions) {
+	if loosenings := b.Fleet.FindLoosenedAssumptions(plan); len(loosenings) > 0 && !b.Fleet.IsReplaying(migrate.UnconfirmedAssumptions) {
 		refusal.Field, refusal.Value = loosenings[0].Field, loosenings[0].NewValue
 		clauses = append(clauses, "the change would make physical assumptions less safe: "+topology.DescribeLoosenings(loosenings)+"; correct the values")
 	}

@@ -101,7 +101,7 @@ func TestElementThatIsAddedAgainOmitsNothingUnlessConfirmed(t *testing.T) {
 
 func TestRemovedDepotThatReturnsWithOtherIDsOmitsNothingUnlessConfirmed(t *testing.T) {
 	for after, refusedField := range map[string]string{
-		"V1 r:b": "max_base_load_amps", "V2 r:a": "max_base_load_amps", "m B2:a": "voltage", "V2 B2:a": "", "m r:b": "", "o r:a": "",
+		"V1 r:b": "max_base_load_amps", "V2 r:a": "max_base_load_amps", "m B2:a": "voltage", "V2 B2:a": "", "m r:b": "voltage", "m r:b,c": "", "o r:a": "",
 	} {
 		h := newHarness(t)
 		h.requireSaved(parseSiteChange("V1 B1:a; o r:"))

@@ -42,6 +42,8 @@ type harness struct {
 	// records is the record store, and endedCounts has the ended excesses that each depot has reported.
 	records     kv.Memory
 	endedCounts map[string]uint64
+	// formatVersion is that of each entry, or 0 for the highest.
+	formatVersion uint32
 }
 
 // controllerView is what a controller knows from its session alone.
@@ -139,7 +141,7 @@ func newTokenWrite(created *wire.Token) *wire.Write {
 func (h *harness) applyEntry(entry *wire.Entry) *state.Effects {
 	h.t.Helper()
 	entry = entry.CloneVT()
-	entry.FormatVersion, entry.UnixMicros = state.FormatVersion, h.now.UnixMicro()
+	entry.FormatVersion, entry.UnixMicros = cmp.Or(h.formatVersion, state.FormatVersion), h.now.UnixMicro()
 	// A test that sets h.now far back means a correction.
 	if stepMicros := entry.UnixMicros - h.state.GetUnixMicros(); stepMicros < -time.Minute.Microseconds() && entry.ClockUpdate == nil {
 		entry.ClockUpdate = &wire.ClockUpdate{StepMicros: stepMicros}
@@ -280,6 +282,16 @@ func (h *harness) connectController(name string, incarnation uint64) *controller
 	view.applyUpdate(h.t, h.state.BuildCompleteUpdate(&wire.SessionOpen{Name: name, Incarnation: incarnation, Revision: view.revision}))
 	view.isConnected = true
 	return view
+}
+
+// downgradeToVersion5 makes h a cluster whose upgrade is not finalized.
+func (h *harness) downgradeToVersion5() {
+	h.t.Helper()
+	snapshot := decodeSnapshot(h.t, h.state.TakeSnapshot())
+	snapshot.FormatVersion, h.formatVersion = state.Version5, state.Version5
+	var err error
+	h.state, err = state.Restore(snapshot)
+	require.NoError(h.t, err)
 }
 
 func (h *harness) setTime(rfc3339 string) {
