@@ -39,7 +39,7 @@ then; [docs/](../docs) describes it as it is.
 - [A site's spool of unsent records](site-spool.md)
 - [Vehicles behind an OCPP charger's blocked queue](blocked-ocpp-queues.md)
 - [The rules that let a site node grant without the store](site-rules.md)
-- [A takeover from a site node that may still run](site-takeover.md)
+- [A takeover from a site node that may still run](site-takeover.md), which was left out
 - [Charging to a departure time](charge-planning.md)
 - [Steady currents for tapers and outages](steady-currents.md)
 - [Storing departures and tags, and replacing a roster](departures.md)

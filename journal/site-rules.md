@@ -6,7 +6,7 @@
 
 An owner needs the store for three things: to learn that it is still the owner (S6), to raise the ceilings that a successor will count (S7), and to start scheduled rules.
 A site gets all three in advance. Its delegation excludes any other owner, its stored ceilings are the most that it could ever grant, and it continues the store's clock by its own.
-The reconciler, the ledger and the allocator are the same code as at a controller. The price is that no silence can end a delegation, so [a takeover](site-takeover.md) leaves it open.
+The reconciler, the ledger and the allocator are the same code as at a controller. The price is that no silence can end a delegation. [A takeover](site-takeover.md) that leaves it open was built, and left out.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|

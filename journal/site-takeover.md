@@ -1,8 +1,10 @@
 # A takeover from a site node that may still run
 
+**This design was left out.** It is a new feature that needs new firmware, and no fix depends on it. Central controllers do not take over from a dead site node by themselves.
+Commit 83837695 has its code, its simulation, its rules D5 and D7 in `docs/protocol.md`, and its figures in `docs/sites.md`. No release has had it, so its protocol fields were deleted. The rest of this entry describes that commit.
+
 When a site's machine died, its vehicles stopped 16 to 29 s later, and stayed so until it returned or an admin attested that it was off.
 The store cannot tell a dead site from one without its uplink, and such a site grants without asking. So a central owner must be safe beside it.
-[The protocol](../docs/protocol.md#takeover-from-a-site) has the rules, and [the manual](../docs/sites.md#figures) the figures.
 
 ## Who pays for the doubt
 

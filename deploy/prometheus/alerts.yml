@@ -47,14 +47,6 @@ groups:
             and may draw {{ $value }} A. New rules do not reach it.
           runbook: docs/runbook.md#a-site-is-offline
 
-      - alert: AmpgrantSiteTakenOver
-        expr: max by (depot) (ampgrant_store_site_takeover_since_timestamp_seconds)
-        for: 30s
-        labels: {severity: critical}
-        annotations:
-          summary: The central controllers have run depot {{ $labels.depot }} since {{ $value | toTime }}. Its site node is silent, and its OCPP chargers hold their fallbacks.
-          runbook: docs/runbook.md#a-site-is-offline
-
       # The delay skips what a late arrival or a short cap causes, and a later plan makes up for.
       - alert: AmpgrantVehiclesShort
         expr: max by (depot) (ampgrant_controller_depot_short_vehicles) > 0

@@ -312,19 +312,6 @@ tests:
         eval_time: 14m
         exp_samples: [{labels: '{depot="north"}', value: 1}]
 
-  - name: a takeover's alert names the depot and its start
-    interval: 15s
-    input_series:
-      - {series: 'ampgrant_store_site_takeover_since_timestamp_seconds{depot="north", instance="store-1"}', values: 1799701214x40}
-    alert_rule_test:
-      - alertname: AmpgrantSiteTakenOver
-        eval_time: 1m
-        exp_alerts:
-          - exp_labels: {depot: north, severity: critical}
-            exp_annotations:
-              summary: The central controllers have run depot north since 2027-01-11 21:00:14 +0000 UTC. Its site node is silent, and its OCPP chargers hold their fallbacks.
-              runbook: docs/runbook.md#a-site-is-offline
-
   - name: an offline site's alert names the depot, the start of the outage and the offline limit
     interval: 15s
     input_series:

@@ -68,20 +68,6 @@ func describeOutage(entry *wire.DepotEntry) (header client.DepotHeader, isOfflin
 	}, true
 }
 
-// describeTakeover returns nil unless entry, which may be nil, has a takeover.
-func describeTakeover(entry *wire.DepotEntry) *client.SiteTakeover {
-	if entry.GetTakeover() == nil {
-		return nil
-	}
-	return &client.SiteTakeover{Since: time.UnixMicro(entry.Takeover.SinceUnixMicros).UTC().Round(time.Second)}
-}
-
-// completeHeader adds what only the store knows of a depot to its owner's report.
-func (d *directory) completeHeader(header *client.DepotHeader) {
-	header.Takeover = describeTakeover(d.depots[header.ID])
-	d.markRestored(header)
-}
-
 func formatOutage(header client.DepotHeader) string {
 	return fmt.Sprintf("depot %s has been offline since %s, and may draw %d A", header.ID, header.Outage.Since.Format(time.RFC3339), header.Outage.MaxAmps)
 }
@@ -124,9 +110,6 @@ func (d *directory) addSites(status *client.ClusterStatus, reporting []*wire.Rep
 		if entry.IsDelegated && !isReporting {
 			status.Sites = append(status.Sites, client.SiteStatus{Name: entry.Owner, Depot: entry.Id})
 		}
-		if entry.Takeover != nil && !slices.ContainsFunc(reporting, func(site *wire.ReportingSite) bool { return site.DepotId == entry.Id }) {
-			status.Sites = append(status.Sites, client.SiteStatus{Depot: entry.Id})
-		}
 	}
 	for _, site := range reporting {
 		status.Sites = append(status.Sites, client.SiteStatus{
@@ -142,10 +125,6 @@ func (d *directory) addSites(status *client.ClusterStatus, reporting []*wire.Rep
 	for index := range status.Sites {
 		site, entry := &status.Sites[index], d.depots[status.Sites[index].Depot]
 		site.OwnsDepot = entry.GetIsDelegated() && entry.Owner == site.Name
-		if site.Takeover = describeTakeover(entry); site.Takeover != nil && (index == 0 || status.Sites[index-1].Depot != site.Depot) {
-			status.Problems = append(status.Problems,
-				fmt.Sprintf("The central controllers have run depot %s since %s, because its site node was silent.", site.Depot, site.Takeover.Since.Format(time.RFC3339)))
-		}
 		switch header, isOffline := describeOutage(entry); {
 		case isOffline && site.OwnsDepot:
 			site.Reachable, site.Outage = false, header.Outage

@@ -157,7 +157,7 @@ func (s *server) listDepots(ctx context.Context, caller *wire.Token, input *list
 		if header, isOffline := describeOutage(entry); isOffline {
 			summary = client.DepotSummary{DepotHeader: header}
 		}
-		d.completeHeader(&summary.DepotHeader)
+		d.markRestored(&summary.DepotHeader)
 		depots = append(depots, summary)
 	}
 	slices.SortFunc(depots, compareSeverity)
@@ -215,7 +215,7 @@ func (s *server) getDepotStatus(ctx context.Context, caller *wire.Token, input *
 		releaseStatus()
 		return s.streamDepotStatus(ctx, caller, request)
 	}
-	s.directory.getLatest().completeHeader(&status.DepotHeader)
+	s.directory.getLatest().markRestored(&status.DepotHeader)
 	return &huma.StreamResponse{Body: func(response huma.Context) {
 		_ = huma.DefaultJSONFormat.Marshal(startJSONResponse(response), status) // A failure means that the client has left.
 	}}, nil

@@ -63,7 +63,7 @@ func (s *server) streamDepotStatus(ctx context.Context, caller *wire.Token, requ
 	if err != nil {
 		return nil, err
 	}
-	s.directory.getLatest().completeHeader(&status.DepotHeader)
+	s.directory.getLatest().markRestored(&status.DepotHeader)
 	return &huma.StreamResponse{Body: func(response huma.Context) {
 		if s.writeDepotStatus(ctx, caller, startJSONResponse(response), status, stream) != nil {
 			// The status line has been sent. A client repeats a request whose response breaks off.

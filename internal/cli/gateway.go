@@ -65,7 +65,7 @@ func runGateway(ctx context.Context, options gatewayOptions) error {
 
 // prepare opens the listeners, and keeps the certificate and the passwords current until release is called.
 func (o *gatewayOptions) prepare(ctx context.Context, localNode *node.Node, store *storeclient.Client) (config gateway.Config, release func(), err error) {
-	config = gateway.Config{Node: localNode, Directory: store, StrayReporter: store, MaxConnections: o.maxConnections, FailureDomain: o.failureDomain}
+	config = gateway.Config{Node: localNode, Directory: store, MaxConnections: o.maxConnections, FailureDomain: o.failureDomain}
 	if config.OCPP, err = o.ocpp.load(ctx, localNode); err != nil {
 		return config, nil, err
 	}

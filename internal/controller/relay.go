@@ -220,9 +220,6 @@ func (r *relay) attach(request *wire.Attachment) {
 		if errors.Is(err, reconciler.ErrFailed) {
 			return
 		}
-		if err == nil && !request.IsStandby {
-			err = depot.HandleHello(charger, request.Capabilities)
-		}
 		if err != nil {
 			r.controller.metrics.refusals.Inc()
 			r.controller.refusalLog.Do(func() {
@@ -232,6 +229,9 @@ func (r *relay) attach(request *wire.Attachment) {
 				queuedFrame{frame: &chargerpb.Downlink{Close: &chargerpb.Close{Reason: err.Error(), Refused: true}}})
 			r.outbox.flush()
 			return
+		}
+		if !request.IsStandby {
+			depot.HandleHello(charger, request.Capabilities)
 		}
 		for len(d.paths) <= int(charger) {
 			d.paths = append(d.paths, chargerPaths{})

@@ -54,8 +54,6 @@ type Config struct {
 	// Listener accepts chargers. Run closes it, and also uses its UDP port.
 	Listener  *net.TCPListener
 	Directory Directory
-	// StrayReporter may be nil. A site node does not use it.
-	StrayReporter StrayReporter
 	// MaxConnections bounds the chargers' sockets, handshakes included. If it is
 	// 0, the bound follows from the process's open-file limit.
 	MaxConnections int
@@ -124,9 +122,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer g.sockets.Close()
-	if g.openLocalRelay = config.OpenLocalRelay; g.openLocalRelay != nil {
-		g.router.SetSite()
-	}
+	g.openLocalRelay = config.OpenLocalRelay
 	if g.standby, err = listenForStandby(g, config.Listener, config.FailureDomain); err != nil {
 		return err
 	}
@@ -145,9 +141,6 @@ func Run(ctx context.Context, config Config) error {
 	workers.Go(func() { g.runLinks(relayCtx) })
 	workers.Go(func() { g.runTicketRenewal(relayCtx) })
 	workers.Go(func() { g.runReauthentication(relayCtx) })
-	if config.StrayReporter != nil && g.openLocalRelay == nil {
-		workers.Go(func() { g.runStrayReports(relayCtx, config.StrayReporter) })
-	}
 	if g.ocppServer != nil {
 		workers.Go(func() { g.ocppServer.RunTimers(relayCtx) })
 	}

@@ -50,7 +50,7 @@ type site struct {
 // Run serves until ctx ends. It then returns the depot to the central controllers, if it reaches the store.
 func Run(ctx context.Context, config Config) error {
 	localNode := config.Controller.Node
-	identity := &wire.Site{DepotId: localNode.Credentials.DepotID, LockId: config.Lock.id, AllowsTakeover: true}
+	identity := &wire.Site{DepotId: localNode.Credentials.DepotID, LockId: config.Lock.id}
 	s := &site{node: localNode, controller: controller.NewSite(config.Controller, config.Store, identity)}
 	s.registerMetrics()
 	localNode.SetReadinessCheck(s.checkReadiness)

@@ -56,7 +56,6 @@ func (s *server) startPeriodicProposals(term *leaderTerm) {
 	start(nodeUpdateInterval, s.buildTicketSeedEntry)
 	start(nodeUpdateInterval, s.buildNodeKeyEntry)
 	start(siteContactInterval, func() *wire.Entry { return term.buildSiteContactEntry(&s.sites, time.Now()) })
-	start(siteContactInterval, term.buildTakeoverEntry)
 	start(fleet.WorkInterval, term.buildWorkUpdate)
 	s.goroutines.Go(func() { s.importVersion4Billing(term) })
 }

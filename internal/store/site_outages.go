@@ -20,9 +20,6 @@ const siteContactInterval = 250 * time.Millisecond
 func (t *leaderTerm) buildSiteContactEntry(sites *siteTable, now time.Time) *wire.Entry {
 	entry := &wire.Entry{}
 	for _, depot := range readState(t.machine, (*state.State).ListDelegatedDepots) {
-		if depot.Delegation.Takeover != nil {
-			continue
-		}
 		silence, isHeard := t.siteContacts.measureSilence(depot, now)
 		contact := &wire.SiteContact{DepotId: depot.ID, Epoch: depot.Delegation.Epoch}
 		switch isSilent, hasOutage := silence >= wire.SiteSilenceTimeout, depot.Delegation.Outage != nil; {
@@ -81,9 +78,7 @@ var (
 	delegatedDepotsDescription = prometheus.NewDesc(metricPrefix+"delegated_depots", "Depots that are delegated to a site node. Only the leader has it.", nil, nil)
 	offlineSinceDescription    = prometheus.NewDesc(metricPrefix+"site_offline_since_timestamp_seconds",
 		"When the leader last heard from the site of a depot that is offline.", []string{"depot"}, nil)
-	offlineAmpsDescription   = prometheus.NewDesc(metricPrefix+"site_offline_max_amps", "What a depot that is offline may draw.", []string{"depot"}, nil)
-	takeoverSinceDescription = prometheus.NewDesc(metricPrefix+"site_takeover_since_timestamp_seconds",
-		"When the central controllers took a depot over from its silent site.", []string{"depot"}, nil)
+	offlineAmpsDescription = prometheus.NewDesc(metricPrefix+"site_offline_max_amps", "What a depot that is offline may draw.", []string{"depot"}, nil)
 )
 
 // collectSiteMetrics exports nothing unless this member leads.
@@ -95,10 +90,6 @@ func (s *server) collectSiteMetrics(samples chan<- prometheus.Metric) {
 	samples <- prometheus.MustNewConstMetric(delegatedDepotsDescription, prometheus.GaugeValue, float64(len(depots)))
 	var summaries []*wire.DepotSummary
 	for _, depot := range depots {
-		if takeover := depot.Delegation.Takeover; takeover != nil {
-			samples <- prometheus.MustNewConstMetric(takeoverSinceDescription, prometheus.GaugeValue, float64(takeover.SinceUnixMicros/1e6), depot.ID)
-			continue
-		}
 		outage := depot.Delegation.Outage
 		if outage == nil {
 			summaries = append(summaries, s.sites.findReport(depot).GetSummary())

@@ -110,7 +110,7 @@ func (s *session) admitSite(open *wire.SessionOpen, registration *wire.Controlle
 	if len(lockID) == 0 || len(lockID) > maxLockIDBytes {
 		return status.Errorf(codes.InvalidArgument, "open.site.lock_id has %d bytes, expected 1 to %d", len(lockID), maxLockIDBytes)
 	}
-	registration.Address, registration.Site = "", &wire.Site{DepotId: s.peer.DepotID, LockId: lockID, AllowsTakeover: open.Site.AllowsTakeover}
+	registration.Address, registration.Site = "", &wire.Site{DepotId: s.peer.DepotID, LockId: lockID}
 	holdsDelegation := readState(s.term.machine, func(current *state.State) bool { return current.HoldsDelegation(s.peer.DepotID, lockID) })
 	if err := s.term.siteContacts.recordOpening(s, lockID, holdsDelegation, time.Now()); err != nil {
 		return err

@@ -54,7 +54,6 @@ type leaderTerm struct {
 	revisions    revisionLog
 	siteContacts siteContactTable
 	cpuUsages    cpuUsageTable
-	strays       strayTable
 	// directoryRevision is the revision from which a directory has all changes.
 	directoryRevision atomic.Uint64
 	// clockMutex is held while a wire.ClockUpdate is decided and committed.

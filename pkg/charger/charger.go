@@ -1,5 +1,5 @@
 // Package charger is the reference implementation of the charger's side of the
-// grant protocol: safety rules S1, S2, S3, S11, S14 and D5 of docs/protocol.md.
+// grant protocol: safety rules S1, S2, S3, S11 and S14 of docs/protocol.md.
 //
 // It does no I/O. Each method takes a reading of the charger's monotonic clock,
 // in microseconds, and returns Actions for the firmware to perform. The clock
@@ -27,8 +27,6 @@ const maxPendingGrants = 64
 type Persistent struct {
 	BootID       uint64
 	FallbackAmps int32
-	// TakeoverEpoch is the highest epoch of a Fence with is_takeover (D5).
-	TakeoverEpoch uint64
 }
 
 // Limit is what a charger enforces.
@@ -82,7 +80,7 @@ type transition struct {
 // Advance next, which asks it to persist the new boot id.
 func Boot(stored Persistent) *Charger {
 	return &Charger{
-		persistent: Persistent{BootID: stored.BootID + 1, FallbackAmps: stored.FallbackAmps, TakeoverEpoch: stored.TakeoverEpoch},
+		persistent: Persistent{BootID: stored.BootID + 1, FallbackAmps: stored.FallbackAmps},
 		inForce:    terms{Limit: Limit{ActiveAmps: stored.FallbackAmps, FallbackAmps: stored.FallbackAmps}},
 	}
 }
@@ -197,10 +195,6 @@ func (c *Charger) HandleGrant(now int64, grant *chargerpb.Grant) Actions {
 // new epoch only when every accepted grant is in force (S11). A repetition is
 // answered at once, or a slow charger would pass for a silent one.
 func (c *Charger) HandleFence(now int64, fence *chargerpb.Fence) Actions {
-	// D5: a reboot forgets the fence, and a site node needs no confirmation to grant to the next boot.
-	if fence.IsTakeover && fence.Epoch > c.persistent.TakeoverEpoch {
-		c.persistent.TakeoverEpoch, c.isPersisted = fence.Epoch, false
-	}
 	newest := c.getNewestTransition()
 	if fence.Epoch > newest.Epoch {
 		newest.Epoch, newest.Sequence = fence.Epoch, 0
@@ -241,7 +235,7 @@ func (c *Charger) Advance(now int64) Actions {
 		c.persistent.FallbackAmps, c.isPersisted = bootAmps, true
 		actions.Persist = &c.persistent
 	}
-	actions.Status = c.reporter.takeStatus(now, &c.persistent, c.inForce)
+	actions.Status = c.reporter.takeStatus(now, c.persistent.BootID, c.inForce)
 	actions.Deadline = c.getDeadline(now)
 	return actions
 }

@@ -141,21 +141,8 @@ func TestFenceActsOnArrivalAndIsAnsweredAfterAcceptedGrants(t *testing.T) {
 	require.Nil(t, device.HandleFence(2*second, &chargerpb.Fence{Epoch: 2}).Status)
 	require.Zero(t, device.HandleGrant(2*second, newGrant(1, 2, 32, 6)).Status.Epoch)
 
-	expected := &chargerpb.Status{BootId: 1, Clock: 5 * second, Epoch: 2, RuleVersion: 1, LimitAmps: 16, FallbackAmps: 6, SupportsSteps: true, ListsSteps: true, ExpiresAt: 30 * second}
+	expected := &chargerpb.Status{BootId: 1, Clock: 5 * second, Epoch: 2, RuleVersion: 1, LimitAmps: 16, FallbackAmps: 6, SupportsSteps: true, ListsSteps: true}
 	require.True(t, expected.EqualVT(device.Advance(5*second).Status))
-}
-
-func TestEpochOfATakeoverOutlastsAReboot(t *testing.T) {
-	device := bootConnected(0)
-	require.Nil(t, device.HandleFence(second, &chargerpb.Fence{Epoch: 2}).Persist)
-	actions := device.HandleFence(second, &chargerpb.Fence{Epoch: 5, IsTakeover: true})
-	require.Equal(t, &charger.Persistent{BootID: 1, TakeoverEpoch: 5}, actions.Persist)
-	require.EqualValues(t, 5, actions.Status.TakeoverEpoch)
-
-	actions = charger.Boot(*actions.Persist).HandleConnect(1)
-	require.EqualValues(t, 5, actions.Status.TakeoverEpoch)
-	actions = charger.Boot(*actions.Persist).HandleFence(1, &chargerpb.Fence{Epoch: 3, IsTakeover: true})
-	require.EqualValues(t, 5, actions.Persist.TakeoverEpoch, "a delayed fence of an earlier takeover")
 }
 
 func TestRepeatedFenceKeepsSequence(t *testing.T) {

@@ -15,7 +15,6 @@ func NewHello(chargerID string, requestsStandby bool) *chargerpb.Hello {
 		ProtocolVersion: ProtocolVersion, ChargerId: chargerID, RequestsStandby: requestsStandby,
 		Capabilities: []chargerpb.Capability{
 			chargerpb.Capability_CAPABILITY_REQUIRES_IDLE, chargerpb.Capability_CAPABILITY_FORBIDS_INCREASE, chargerpb.Capability_CAPABILITY_STOPPED_AT,
-			chargerpb.Capability_CAPABILITY_TAKEOVER,
 		},
 	}
 }

@@ -77,7 +77,7 @@ func (r *reporter) getDeadline() int64 {
 }
 
 // takeStatus returns the Status to send at now, or nil if none is due.
-func (r *reporter) takeStatus(now int64, stored *Persistent, inForce terms) *chargerpb.Status {
+func (r *reporter) takeStatus(now int64, bootID uint64, inForce terms) *chargerpb.Status {
 	if !r.isConnected || !r.isDue && now < r.getDeadline() {
 		return nil
 	}
@@ -87,7 +87,7 @@ func (r *reporter) takeStatus(now int64, stored *Persistent, inForce terms) *cha
 	r.isDue = false
 	limit := inForce.Limit
 	r.status = chargerpb.Status{
-		BootId: stored.BootID,
+		BootId: bootID,
 		// The owner orders Status messages by clock, so no two may share one.
 		Clock:           max(now, r.status.Clock+1),
 		Epoch:           limit.Epoch,
@@ -100,10 +100,9 @@ func (r *reporter) takeStatus(now int64, stored *Persistent, inForce terms) *cha
 		SessionEnergyWh: r.demand.SessionEnergyWh,
 		MeasuredAmps:    r.measuredAmps,
 		SupportsSteps:   true,
-		TakeoverEpoch:   stored.TakeoverEpoch,
 	}
 	if r.status.ListsSteps = limit.Epoch != 0 && limit.Sequence == 0; r.status.ListsSteps {
-		r.status.StoppedAt, r.status.ExpiresAt = r.stoppedAt, limit.ExpiresAt
+		r.status.StoppedAt = r.stoppedAt
 		for _, s := range inForce.steps {
 			r.status.Steps = append(r.status.Steps, &chargerpb.Step{Clock: s.clock, MaxAmps: s.maxAmps})
 		}

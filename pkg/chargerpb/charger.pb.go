@@ -38,8 +38,6 @@ const (
 	Capability_CAPABILITY_FORBIDS_INCREASE Capability = 2
 	// It sets Status.stopped_at, so a limit of 0 A without that field has stopped no vehicle since the boot.
 	Capability_CAPABILITY_STOPPED_AT Capability = 3
-	// It stores the epoch of a Fence with is_takeover, sets Status.takeover_epoch and Status.expires_at, and follows and lists steps.
-	Capability_CAPABILITY_TAKEOVER Capability = 4
 )
 
 // Enum value maps for Capability.
@@ -49,14 +47,12 @@ var (
 		1: "CAPABILITY_REQUIRES_IDLE",
 		2: "CAPABILITY_FORBIDS_INCREASE",
 		3: "CAPABILITY_STOPPED_AT",
-		4: "CAPABILITY_TAKEOVER",
 	}
 	Capability_value = map[string]int32{
 		"CAPABILITY_UNSPECIFIED":      0,
 		"CAPABILITY_REQUIRES_IDLE":    1,
 		"CAPABILITY_FORBIDS_INCREASE": 2,
 		"CAPABILITY_STOPPED_AT":       3,
-		"CAPABILITY_TAKEOVER":         4,
 	}
 )
 
@@ -445,10 +441,6 @@ type Status struct {
 	StoppedAt int64 `protobuf:"varint,15,opt,name=stopped_at,json=stoppedAt,proto3" json:"stopped_at,omitempty"`
 	// Optional. A connector that is omitted keeps its last report.
 	Connectors []*Connector `protobuf:"bytes,16,rep,name=connectors,proto3" json:"connectors,omitempty"`
-	// The highest epoch of a Fence with is_takeover, in any boot. A site node of a lower epoch grants the charger nothing.
-	TakeoverEpoch uint64 `protobuf:"varint,17,opt,name=takeover_epoch,json=takeoverEpoch,proto3" json:"takeover_epoch,omitempty"`
-	// The end of the lease in force, or 0 without one. It is set only beside lists_steps.
-	ExpiresAt int64 `protobuf:"varint,18,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	// Set by a gateway for an OCPP charger. Firmware never sets it.
 	Ocpp          *OcppStatus `protobuf:"bytes,30,opt,name=ocpp,proto3" json:"ocpp,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -602,20 +594,6 @@ func (x *Status) GetConnectors() []*Connector {
 		return x.Connectors
 	}
 	return nil
-}
-
-func (x *Status) GetTakeoverEpoch() uint64 {
-	if x != nil {
-		return x.TakeoverEpoch
-	}
-	return 0
-}
-
-func (x *Status) GetExpiresAt() int64 {
-	if x != nil {
-		return x.ExpiresAt
-	}
-	return 0
 }
 
 func (x *Status) GetOcpp() *OcppStatus {
@@ -827,11 +805,8 @@ func (x *Step) GetMaxAmps() int32 {
 
 // Fence makes the charger discard grants of lower epochs. It changes no limit.
 type Fence struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The owner takes the charger from a site node that may still run. The charger stores
-	// the highest such epoch before its next Status. Only firmware with CAPABILITY_TAKEOVER gets it.
-	IsTakeover    bool `protobuf:"varint,2,opt,name=is_takeover,json=isTakeover,proto3" json:"is_takeover,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -871,13 +846,6 @@ func (x *Fence) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
-}
-
-func (x *Fence) GetIsTakeover() bool {
-	if x != nil {
-		return x.IsTakeover
-	}
-	return false
 }
 
 // Heartbeat shows that the gateway is alive. It extends no lease.
@@ -1017,7 +985,7 @@ const file_ampgrant_charger_v1_charger_proto_rawDesc = "" +
 	"\x06ticket\x18\x02 \x01(\fR\x06ticket\x12\x1d\n" +
 	"\n" +
 	"ticket_key\x18\x03 \x01(\fR\tticketKey\"\a\n" +
-	"\x05Probe\"\xfc\x05\n" +
+	"\x05Probe\"\xb6\x05\n" +
 	"\x06Status\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12\x14\n" +
@@ -1042,10 +1010,7 @@ const file_ampgrant_charger_v1_charger_proto_rawDesc = "" +
 	"stopped_at\x18\x0f \x01(\x03R\tstoppedAt\x12>\n" +
 	"\n" +
 	"connectors\x18\x10 \x03(\v2\x1e.ampgrant.charger.v1.ConnectorR\n" +
-	"connectors\x12%\n" +
-	"\x0etakeover_epoch\x18\x11 \x01(\x04R\rtakeoverEpoch\x12\x1d\n" +
-	"\n" +
-	"expires_at\x18\x12 \x01(\x03R\texpiresAt\x123\n" +
+	"connectors\x123\n" +
 	"\x04ocpp\x18\x1e \x01(\v2\x1f.ampgrant.charger.v1.OcppStatusR\x04ocppB\x10\n" +
 	"\x0e_measured_amps\"\xac\x03\n" +
 	"\x05Grant\x12\x14\n" +
@@ -1067,24 +1032,21 @@ const file_ampgrant_charger_v1_charger_proto_rawDesc = "" +
 	"\x04ocpp\x18\x1e \x01(\v2\x1e.ampgrant.charger.v1.OcppGrantR\x04ocpp\"7\n" +
 	"\x04Step\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x19\n" +
-	"\bmax_amps\x18\x02 \x01(\x05R\amaxAmps\">\n" +
+	"\bmax_amps\x18\x02 \x01(\x05R\amaxAmps\"\x1d\n" +
 	"\x05Fence\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
-	"\vis_takeover\x18\x02 \x01(\bR\n" +
-	"isTakeover\"4\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"4\n" +
 	"\tHeartbeat\x12'\n" +
 	"\x0frequests_probes\x18\x01 \x01(\bR\x0erequestsProbes\"_\n" +
 	"\x05Close\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\arefused\x18\x02 \x01(\bR\arefused\x12$\n" +
-	"\x0eretry_delay_ms\x18\x03 \x01(\rR\fretryDelayMs*\x9b\x01\n" +
+	"\x0eretry_delay_ms\x18\x03 \x01(\rR\fretryDelayMs*\x82\x01\n" +
 	"\n" +
 	"Capability\x12\x1a\n" +
 	"\x16CAPABILITY_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18CAPABILITY_REQUIRES_IDLE\x10\x01\x12\x1f\n" +
 	"\x1bCAPABILITY_FORBIDS_INCREASE\x10\x02\x12\x19\n" +
-	"\x15CAPABILITY_STOPPED_AT\x10\x03\x12\x17\n" +
-	"\x13CAPABILITY_TAKEOVER\x10\x04B1Z/github.com/veltra-depots/ampgrant/pkg/chargerpbb\x06proto3"
+	"\x15CAPABILITY_STOPPED_AT\x10\x03B1Z/github.com/veltra-depots/ampgrant/pkg/chargerpbb\x06proto3"
 
 var (
 	file_ampgrant_charger_v1_charger_proto_rawDescOnce sync.Once

@@ -147,8 +147,6 @@ func (m *Status) CloneVT() *Status {
 	r.SupportsSteps = m.SupportsSteps
 	r.ListsSteps = m.ListsSteps
 	r.StoppedAt = m.StoppedAt
-	r.TakeoverEpoch = m.TakeoverEpoch
-	r.ExpiresAt = m.ExpiresAt
 	r.Ocpp = m.Ocpp.CloneVT()
 	if rhs := m.MeasuredAmps; rhs != nil {
 		tmpVal := *rhs
@@ -237,7 +235,6 @@ func (m *Fence) CloneVT() *Fence {
 	}
 	r := new(Fence)
 	r.Epoch = m.Epoch
-	r.IsTakeover = m.IsTakeover
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -501,12 +498,6 @@ func (this *Status) EqualVT(that *Status) bool {
 			}
 		}
 	}
-	if this.TakeoverEpoch != that.TakeoverEpoch {
-		return false
-	}
-	if this.ExpiresAt != that.ExpiresAt {
-		return false
-	}
 	if this.AwaitsEcho != that.AwaitsEcho {
 		return false
 	}
@@ -618,9 +609,6 @@ func (this *Fence) EqualVT(that *Fence) bool {
 		return false
 	}
 	if this.Epoch != that.Epoch {
-		return false
-	}
-	if this.IsTakeover != that.IsTakeover {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1051,20 +1039,6 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
-	if m.ExpiresAt != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiresAt))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x90
-	}
-	if m.TakeoverEpoch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TakeoverEpoch))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x88
-	}
 	if len(m.Connectors) > 0 {
 		for iNdEx := len(m.Connectors) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Connectors[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1364,16 +1338,6 @@ func (m *Fence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsTakeover {
-		i--
-		if m.IsTakeover {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x10
-	}
 	if m.Epoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
 		i--
@@ -1654,12 +1618,6 @@ func (m *Status) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.TakeoverEpoch != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.TakeoverEpoch))
-	}
-	if m.ExpiresAt != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiresAt))
-	}
 	if m.AwaitsEcho {
 		n += 3
 	}
@@ -1745,9 +1703,6 @@ func (m *Fence) SizeVT() (n int) {
 	_ = l
 	if m.Epoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
-	}
-	if m.IsTakeover {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2949,44 +2904,6 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 17:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TakeoverEpoch", wireType)
-			}
-			m.TakeoverEpoch = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.TakeoverEpoch |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 18:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExpiresAt", wireType)
-			}
-			m.ExpiresAt = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ExpiresAt |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsEcho", wireType)
@@ -3515,26 +3432,6 @@ func (m *Fence) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsTakeover", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsTakeover = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

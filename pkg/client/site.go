@@ -13,11 +13,6 @@ type SiteOutage struct {
 	MaxAmps int32     `json:"max_amps" doc:"What the depot may draw until then, on each phase and with its base load"`
 }
 
-// SiteTakeover describes a depot that the central controllers have taken over from its silent site node.
-type SiteTakeover struct {
-	Since time.Time `json:"since" doc:"When the central controllers took the depot over"`
-}
-
 // SiteStatus is the state of a site node.
 type SiteStatus struct {
 	// Name is empty if a depot is delegated to a site that is no longer registered.
@@ -29,8 +24,6 @@ type SiteStatus struct {
 	UnavailableReason string      `json:"unavailable_reason,omitempty"`
 	Version           uint32      `json:"version,omitempty"`
 	Outage            *SiteOutage `json:"outage,omitempty"`
-	// Takeover is that of the site's depot.
-	Takeover *SiteTakeover `json:"takeover,omitempty"`
 }
 
 // CloseSite attests that the site node to which a depot is delegated is off, so that the

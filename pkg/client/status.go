@@ -74,10 +74,9 @@ type DepotHeader struct {
 	Labels    map[string]string `json:"labels,omitempty"`
 	Condition Condition         `json:"condition" enum:"no_owner,offline,stopped,unconfirmed,over_cap,restored,unresponsive,faulty,short,draining,paused,ok"`
 	// Owner is the name of the controller or the site node.
-	Owner    string        `json:"owner,omitempty"`
-	Epoch    uint64        `json:"epoch"`
-	Outage   *SiteOutage   `json:"outage,omitempty" doc:"Present with the condition offline"`
-	Takeover *SiteTakeover `json:"takeover,omitempty" doc:"Present while a central controller owns the depot in place of its silent site node"`
+	Owner  string      `json:"owner,omitempty"`
+	Epoch  uint64      `json:"epoch"`
+	Outage *SiteOutage `json:"outage,omitempty" doc:"Present with the condition offline"`
 }
 
 // DepotFigures is what a depot's owner reports. With ConditionNoOwner and ConditionOffline the

@@ -11,42 +11,10 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/accounting"
 	"github.com/veltra-depots/ampgrant/internal/testbed/bench"
-	"github.com/veltra-depots/ampgrant/internal/testbed/history"
 	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
 )
 
-func TestControllersTakeOverFromADeadSite(t *testing.T) {
-	t.Parallel()
-	depot := newSiteDepot("a", "b", "van")
-	useOCPP(depot, 2, leased)
-	depot.Circuits[0].RatingAmps = 120
-	c := startSiteCluster(t, localcluster.Config{HistoryDirectory: t.TempDir()}, depot)
-	c.plug("a", "van")
-	c.waitForLimits(limits{"a": maxAmps, "van": maxAmps})
-
-	c.recordMarker(history.MarkerFaultStart)
-	require.NoError(t, c.site.Kill())
-	c.waitForOutput("status north", `(?s)controller-\d.*The central controllers have run north since`)
-	c.plug("b")
-	// The offline limit is 72 A, of which the OCPP charger may get its maximum from the site.
-	c.waitForLimits(limits{"a": (72 - maxAmps) / 2, "b": (72 - maxAmps) / 2})
-	c.rebootCharger("b", 0)
-	c.putRule("cap", newDepotCap("north", 66))
-	c.waitForLimits(limits{"a": (66 - maxAmps) / 2, "b": (66 - maxAmps) / 2})
-	c.waitForOutput("rule status cap", "enforced")
-	c.waitForOutput("cluster status", "The central controllers have run depot north since")
-	leader, err := c.FindStoreLeader(newWaitContext(t))
-	require.NoError(t, err)
-	assert.Contains(t, fetchMonitorPage(t, leader, "/metrics"), `ampgrant_store_site_takeover_since_timestamp_seconds{depot="north"} 1`)
-
-	require.NoError(t, c.site.Start())
-	c.waitForLimits(limits{"a": 22, "b": 22, "van": 22})
-	c.waitForOwner("site-north")
-	c.recordMarker(history.MarkerFaultEnd)
-	assert.NotContains(t, c.runCLI("status"), "central controllers")
-}
-
-// The central controllers serve the native charger before the spool is sent. The OCPP charger cannot be taken over.
+// After an attestation, the central controllers serve the native charger before the spool is sent. The OCPP charger does not reach them.
 func TestSiteSendsItsRecordsAfterATakeover(t *testing.T) {
 	t.Parallel()
 	depot := newSiteDepot("a", "van")
@@ -68,13 +36,17 @@ func TestSiteSendsItsRecordsAfterATakeover(t *testing.T) {
 	require.NoError(t, c.site.Kill())
 	c.patchCharger("a", object{"session_energy_wh": 0, "demand_max_amps": maxAmps})
 	c.patchCharger("van", object{"connector_fault": ""})
-	c.waitForOutput("status north", `The central controllers have run north since`)
+	c.patchCharger("van", object{"downlink_loss": 1, "uplink_loss": 1})
+	c.waitForOutput("status north", `north has been offline since`)
+	c.runCLI("cluster close-site north --confirm-off")
+	c.waitForOutput("status north", `controller-\d`)
 	c.patchCharger("a", object{"session_energy_wh": 4000, "demand_max_amps": 0})
 	c.waitForSessions("finished 4000")
 
 	repair()
 	require.NoError(t, c.site.Start())
 	c.waitForSessions("finished 2500", "finished 4000")
+	c.patchCharger("van", object{"downlink_loss": 0, "uplink_loss": 0})
 	receiver.waitForEvents("charger.faulted van Connector.Problem", "charger.fault_ended van Connector.Problem")
 	assert.Equal(t, 1, receiver.countEvents("charger.faulted van Connector.Problem"))
 	assert.Contains(t, c.runCLI("energy north"), "the chargers of north reported 6.5 kWh")

@@ -95,13 +95,13 @@ func (c *controller) attach(r *relay, request *wire.Attachment) {
 		return
 	}
 	handle, err := depot.reconciler.Attach(request.ChargerId, request.DeviceId)
-	if err == nil && !request.IsStandby {
-		err = depot.reconciler.HandleHello(handle, request.Capabilities)
-	}
 	if err != nil {
 		refusal := &chargerpb.Downlink{Close: &chargerpb.Close{Reason: err.Error(), Refused: true}}
 		c.deliver(paths.Transmission[*relay]{Path: r.getPath(request.ConnectionId), Lane: wire.Lane_LANE_ROUTINE, Frame: refusal})
 		return
+	}
+	if !request.IsStandby {
+		depot.reconciler.HandleHello(handle, request.Capabilities)
 	}
 	for len(depot.paths) <= int(handle) {
 		depot.paths = append(depot.paths, chargerPaths{})

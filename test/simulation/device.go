@@ -347,7 +347,7 @@ func (d *device) handleFrame(frame *chargerpb.Downlink) {
 		d.observation.grantReceivedAt = d.now
 		d.performActions(d.logic.HandleGrant(d.readClock(), d.decodeGrant(frame.Grant)))
 	} else {
-		d.performActions(d.logic.HandleFence(d.readClock(), d.decodeFence(frame.Fence)))
+		d.performActions(d.logic.HandleFence(d.readClock(), frame.Fence))
 	}
 }
 
@@ -356,14 +356,12 @@ func (d *device) newHello(requestsStandby bool) *chargerpb.Hello {
 	hello := charger.NewHello(d.slot.id, requestsStandby)
 	if !d.declaresCapabilities() {
 		hello.Capabilities = nil
-	} else if !d.options.HasTakeovers {
-		hello.Capabilities = slices.DeleteFunc(hello.Capabilities, func(c chargerpb.Capability) bool { return c == chargerpb.Capability_CAPABILITY_TAKEOVER })
 	}
 	return hello
 }
 
 func (d *device) declaresCapabilities() bool {
-	return !d.lacksSteps && (slices.Index(d.devices, d)%4 != 1 || d.declaresEverything)
+	return !d.lacksSteps && slices.Index(d.devices, d)%4 != 1
 }
 
 // decodeGrant drops the fields that old firmware does not know.

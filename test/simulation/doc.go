@@ -81,11 +81,6 @@
 //     by the site's latest plan. An arriving vehicle gets current within 1 s, plus two answers of the slowest charger, and 2 s beside OCPP chargers.
 //   - P8 (the same): A vehicle that has room both online and offline never stops while the link flaps, fails or returns.
 //
-// Only the TestSiteTakeover tests have firmware that can be taken over. Most force a takeover on a site that still runs, and then move and
-// reboot chargers between the two owners. The offline limits must hold for both together. In a depot that is taken over,
-// only TestSiteTakeoverDeathSchedules checks P4, and only if all of its chargers can be taken over. The other
-// schedules check P8 there only while no charger counts at its maximum for the site, and no offline limit can bind.
-//
 // # Edit schedules
 //
 // TestEditSchedules runs each kind of edit in edit_kinds.go on a native and an OCPP charger that is connected,

@@ -125,9 +125,6 @@ func (w *world) runEditSchedule() {
 	if w.options.HasSites && w.drawBool(0.7) {
 		w.cutUplink(w.now + w.drawLogDuration(time.Second, 5*time.Minute))
 	}
-	if w.options.HasTakeovers {
-		w.scheduleTakeoverAroundEdit()
-	}
 	w.performEdit(selected.kind, target)
 	w.runRandomInterval()
 	if second := &editKinds[w.random.IntN(len(editKinds))]; w.drawBool(0.2) && second.appliesTo(selected.isOCPP) && !second.isFault {

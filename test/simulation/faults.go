@@ -72,7 +72,6 @@ func (w *world) listActions() []action {
 	addIf(w.HasOverdraw, overdrawActions)
 	addIf(w.options.HasOfflineLimits, offlineActions)
 	addIf(w.options.HasSites, siteActions)
-	addIf(w.options.HasTakeovers, takeoverActions)
 	addIf(w.options.HasDepartures, planActions)
 	if w.HasQuirks {
 		available = removeNonQuirkActions(available)

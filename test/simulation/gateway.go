@@ -75,7 +75,6 @@ func (g *gateway) handleTick() {
 	}
 	g.router.SetLiveControllers(liveControllers)
 	g.router.Tick(g.now-g.startedAt, isDirectoryFresh)
-	g.reportStrayChargers()
 	for index, c := range g.controllers {
 		if r := g.relays[index]; r != nil && r.stream.IsClosed() {
 			g.closeRelay(r)

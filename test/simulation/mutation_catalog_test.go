@@ -68,7 +68,7 @@ var mutations = []mutation{
 		{chargerFile, "isNewer := ", "isNewer := true || "},
 	}},
 	{"S2 limit is reported before it is in force", []edit{
-		{chargerFile, "&c.persistent, c.inForce)", "&c.persistent, c.predictTerms(now+c.applyDelayMicros))"},
+		{chargerFile, "c.persistent.BootID, c.inForce)", "c.persistent.BootID, c.predictTerms(now+c.applyDelayMicros))"},
 	}},
 	{"S3 fallback exceeds the limit", []edit{
 		{grantFile, "c.getHighestFallback(), limitAmps, c.usable.FallbackAmps, ", "c.getHighestFallback(), "},
@@ -160,7 +160,7 @@ var mutations = []mutation{
 		{authorityFile, "Reservation{Profile: r.ceiling,", "Reservation{Profile: ledger.Profile{Steps: r.ceiling.Steps},"},
 	}},
 	{"S8 report from before the fence is accepted", []edit{
-		{nativeFile, "case !isFenced && hasOwnEpoch &&", "case !isFenced && status != nil &&"},
+		{nativeFile, "case !isFenced && hasOwnEpoch:", "case !isFenced && status != nil:"},
 	}},
 	{"S9 new owner starts from an older revision", []edit{
 		{depotFile, "owner, s.revision, s.revision, 0", "owner, s.revision, max(depot.Epoch, 1), 0"},

@@ -54,7 +54,7 @@ var siteMutations = []directedMutation{
 		{siteFile, " || s.isOffline && r.clock.GetAnchorCutoff() > confirmedAt)", ")"},
 	}}},
 	{selectSite, mutation{"D4 configured fallback ignores the offline limit", []edit{
-		{fallbacksFile, " || c.authority.HasOpenDelegation() && c.authority.layout.OfflineLimits != nil", ""},
+		{fallbacksFile, " || c.authority.site != nil && c.authority.layout.OfflineLimits != nil", ""},
 	}}},
 	{selectSite, mutation{"D6 site releases a lease early", []edit{
 		{siteClockFile, "c.localAt = now + 1", "c.localAt = now.Add(2 * time.Second)"},

@@ -121,7 +121,7 @@ func (w *wiring) listOfflineLimits() (limits [maxDepotCount][circuitCount]int32)
 
 // hasDynamicFallback reports whether the present topology has an offline limit above the device.
 func (d *device) hasDynamicFallback() bool {
-	if !d.options.HasOfflineLimits || d.slot.owner.isSite() || d.isTakenOver(d.slot.depotID) {
+	if !d.options.HasOfflineLimits || d.slot.owner.isSite() {
 		return false
 	}
 	limits := d.site.listOfflineLimits()

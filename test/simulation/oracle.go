@@ -168,9 +168,6 @@ func (o *oracle) observeGrant(owner *controller, d *device, grant *chargerpb.Gra
 		o.observeFallback(d, grant)
 	}
 	o.observeGrantor(owner, d, grant.Epoch)
-	if grant.LimitAmps > 0 && !owner.isSite() && o.isTakenOver(d.slot.depotID) {
-		o.statistics.TakeoverGrantCount++
-	}
 	isRenewal := seen.isRenewal(grant)
 	if seen.latestGrant != grant {
 		seen.latestGrant, seen.latestGrantAt = grant, o.now
@@ -182,7 +179,7 @@ func (o *oracle) observeGrant(owner *controller, d *device, grant *chargerpb.Gra
 		o.updateExposure(d)
 		previousAmps := seen.exposureAmps
 		seen.grants = append(seen.grants, grant)
-		if o.updateExposure(d); seen.exposureAmps > previousAmps && !isRenewal && !o.isDeposedUnderReadings(owner) {
+		if o.updateExposure(d); seen.exposureAmps > previousAmps && !isRenewal {
 			o.checkRaise(d, grant, owner.getKnownTime(d.slot.depotID))
 		}
 	}
@@ -269,8 +266,7 @@ func (o *oracle) checkSafety() {
 			}
 		}
 		// A site does not store its steps, so its successor must learn them from the chargers (D10).
-		hasUnknownSteps := d.slot.record.GetHasUnknownSteps() || d.slot.record.GetIsDelegated() && o.isTakenOver(d.slot.depotID)
-		if d.slot.record.GetStepDelayMs() > 0 || o.store.isUnconfirmed || hasUnknownSteps && !o.forbidsSiteWithdrawals {
+		if d.slot.record.GetStepDelayMs() > 0 || o.store.isUnconfirmed || d.slot.record.GetHasUnknownSteps() && !o.forbidsSiteWithdrawals {
 			o.allowWithdrawal(o.now)
 		}
 		if state := d.observation.getState(); d.observation.mustKeepCharging && state.isPaused() {
@@ -283,9 +279,6 @@ func (o *oracle) checkSafety() {
 	}
 	if o.options.HasSites {
 		o.checkSiteLimits()
-	}
-	if o.options.HasTakeovers {
-		o.checkTakeoverLimits()
 	}
 }
 

@@ -40,7 +40,7 @@ func (d *device) measureCurrent() int32 {
 // observeMeasurement runs when an owner receives a Status, which may be long after the overdraw that it shows.
 func (o *oracle) observeMeasurement(d *device, status *chargerpb.Status) {
 	if d.slot.hasOverdrawn && status.GetMeasuredAmps() == d.slot.maxAmps && status.LimitAmps < d.slot.maxAmps {
-		if d.observation.overdrawShownAt = o.now; d.slot.owner.isSite() || o.isTakenOver(d.slot.depotID) {
+		if d.observation.overdrawShownAt = o.now; d.slot.owner.isSite() {
 			o.observeOverdrawAtSite(d)
 		}
 	}

@@ -31,8 +31,6 @@ type Options struct {
 	HasOfflineLimits bool
 	// HasSites gives most depots a site node. It needs HasOfflineLimits.
 	HasSites bool
-	// HasTakeovers lets central controllers take chargers from a site. It needs HasSites, and no seed draws it either.
-	HasTakeovers bool
 	// HasDepartures gives most chargers a departure, and some depots an objective. No seed draws it either.
 	HasDepartures bool
 	// HasSlowMeters gives most meters a period of up to a minute, and has failed ones send an error code. No seed draws it either.
@@ -82,10 +80,8 @@ type Statistics struct {
 	DepartureCount, OrderCount int
 	// OfflineCheckCount counts the events after which D4 was checked, and OfflineTargetCount the steady states of offline sites.
 	OfflineCheckCount, OfflineTargetCount int
-	// TakeoverCount counts the takeovers from sites, and TakeoverGrantCount the grants above 0 A in those.
-	TakeoverCount, TakeoverGrantCount int
-	SimulatedTime                     time.Duration
-	ActionCounts                      map[string]int
+	SimulatedTime                         time.Duration
+	ActionCounts                          map[string]int
 }
 
 // settings differ between schedules and never affect safety.
@@ -116,7 +112,6 @@ type world struct {
 	editedSite
 	plannedSite
 	siteNodes
-	takeovers
 	options    Options
 	statistics Statistics
 	oracle     *oracle
@@ -166,9 +161,6 @@ func Run(options Options) (statistics Statistics, violation *Violation) {
 	for index := range w.getSiteCount() {
 		w.startSite(index)
 	}
-	if options.HasTakeovers {
-		w.schedulePeriodic(routing.SweepInterval, &w.store.process, w.store.superviseSites)
-	}
 	w.createSite()
 	if options.Sequence != "" {
 		options.runSequence = sequences[options.Sequence].run
@@ -194,8 +186,6 @@ func Run(options Options) (statistics Statistics, violation *Violation) {
 		w.addDepartures()
 	}
 	switch kind := w.random.Float64(); {
-	case options.HasTakeovers && kind < 0.7:
-		w.injectTakeover()
 	case options.HasSites && kind < 0.35:
 		w.injectSiteFault()
 	case kind < 0.1:

@@ -54,15 +54,8 @@ var testOptions = map[string]Options{
 	"TestSiteOCPPSchedules":   {HasSites: true, HasOfflineLimits: true, Features: Features{HasOCPP: true}},
 	"TestSiteTotalSchedules":  {HasSites: true, HasOfflineLimits: true, Features: Features{HasTotals: true}},
 	"TestSiteEditSchedules":   {HasSites: true, HasOfflineLimits: true, Features: Features{HasEdits: true}},
+	"TestSiteMeterSchedules":  {HasSites: true, HasOfflineLimits: true, HasLeaseOverload: true, Features: Features{HasMeters: true}},
 	"TestSitePlanSchedules":   {HasSites: true, HasOfflineLimits: true, HasDepartures: true},
-
-	"TestSiteTakeoverSchedules":      withTakeovers(Options{}),
-	"TestSiteTakeoverMeterSchedules": withTakeovers(Options{HasLeaseOverload: true, Features: Features{HasMeters: true}}),
-	"TestSiteTakeoverOCPPSchedules":  withTakeovers(Options{Features: Features{HasOCPP: true}}),
-	"TestSiteTakeoverTotalSchedules": withTakeovers(Options{Features: Features{HasTotals: true}}),
-	"TestSiteTakeoverEditSchedules":  withTakeovers(Options{Features: Features{HasEdits: true}}),
-	"TestSiteTakeoverPlanSchedules":  withTakeovers(Options{HasDepartures: true}),
-	"TestSiteTakeoverDeathSchedules": withTakeovers(Options{runSequence: (*world).runSiteDeath}),
 
 	"TestOfflineSchedules":     {HasOfflineLimits: true},
 	"TestOfflineEditSchedules": {HasOfflineLimits: true, Features: Features{HasEdits: true}},
@@ -102,8 +95,6 @@ func (s *summary) add(statistics Statistics) {
 	s.OrderCount += statistics.OrderCount
 	s.OfflineCheckCount += statistics.OfflineCheckCount
 	s.OfflineTargetCount += statistics.OfflineTargetCount
-	s.TakeoverCount += statistics.TakeoverCount
-	s.TakeoverGrantCount += statistics.TakeoverGrantCount
 	s.SimulatedTime += statistics.SimulatedTime
 	for name, count := range statistics.ActionCounts {
 		s.ActionCounts[name] += count

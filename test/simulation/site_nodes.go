@@ -87,13 +87,12 @@ func (w *world) toggleSite() {
 
 // startSite starts the node whose certificate has the initial id of a physical site.
 func (w *world) startSite(siteIndex int) {
-	identity := &wire.Site{DepotId: depotIDs[siteIndex], LockId: fmt.Appendf(nil, "machine-%d", w.machineNumbers[siteIndex]), AllowsTakeover: w.options.HasTakeovers}
+	identity := &wire.Site{DepotId: depotIDs[siteIndex], LockId: fmt.Appendf(nil, "machine-%d", w.machineNumbers[siteIndex])}
 	c := &controller{
 		world: w, index: controllerCount + siteIndex, node: firstSiteNode + siteIndex, name: "site-" + identity.DepotId,
 		incarnation: w.random.Uint64(), clock: w.newClock(), siteProcess: siteProcess{siteIdentity: identity, closure: reconciler.SiteClosure{LockID: identity.LockId}},
 	}
 	g := &gateway{world: w, index: gatewayCount + siteIndex, node: c.node, startedAt: w.now, router: routing.New()}
-	g.router.SetSite()
 	g.router.SetDirectory(&wire.Directory{})
 	w.controllers[c.index], w.gateways[g.index] = c, g
 	w.logf(c, "starts on %s with drift %d ppm", identity.LockId, c.clock.driftPPM)
@@ -162,8 +161,6 @@ func (d *device) drawGateway() *gateway {
 		return drawOne(d.scheduler, d.gateways...)
 	}
 	switch siteIndex := slices.Index(depotIDs[:], d.slot.depotID); {
-	case siteIndex >= 0 && d.triesBothSides(siteIndex):
-		return drawOne(d.scheduler, d.gateways[gatewayCount+siteIndex], drawOne(d.scheduler, d.gateways[:gatewayCount]...))
 	case d.drawBool(0.2) && !d.isHealed && d.slot.boundKey != "":
 		return drawOne(d.scheduler, d.gateways...)
 	case siteIndex >= 0 && (d.slot.owner.isSite() || d.slot.owner == nil && d.drawBool(0.5)):
@@ -283,7 +280,7 @@ func (w *world) closeAbandonedSites() {
 	}
 	for _, entry := range w.store.directory.Depots {
 		isRunning := func(old *controller) bool { return old.siteIdentity.DepotId == entry.Id && !old.isStopped }
-		if !entry.IsDelegated && entry.Takeover == nil || slices.ContainsFunc(w.replacedSites, isRunning) {
+		if !entry.IsDelegated || slices.ContainsFunc(w.replacedSites, isRunning) {
 			continue
 		}
 		if siteIndex := slices.Index(depotIDs[:], entry.Id); siteIndex >= 0 {

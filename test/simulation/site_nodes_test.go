@@ -47,6 +47,10 @@ func TestSiteEditSchedules(t *testing.T) {
 	checkSchedules(t, (*scheduleCount+9)/10, testOptions[t.Name()])
 }
 
+func TestSiteMeterSchedules(t *testing.T) {
+	checkSchedules(t, (*scheduleCount+19)/20, testOptions[t.Name()])
+}
+
 func TestSitePlanSchedules(t *testing.T) {
 	checkSchedules(t, (*scheduleCount+19)/20, testOptions[t.Name()])
 }

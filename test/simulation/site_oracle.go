@@ -21,7 +21,7 @@ type siteObservation struct {
 // observeGrantor ignores a grant of an epoch that the device has left. The device discards it, so it neither extends a lease nor explains an exposure.
 func (o *oracle) observeGrantor(owner *controller, d *device, epoch uint64) {
 	switch seen := &d.observation; {
-	case epoch < max(seen.reportedEpoch, d.stored.TakeoverEpoch):
+	case epoch < seen.reportedEpoch:
 	case owner.isSite() && len(owner.owned) > 0:
 		seen.grantingSite, seen.siteGrantAt = owner.owned[0], o.now
 	default:
@@ -109,11 +109,8 @@ func (o *oracle) withdrawEndingCaps(depotIndex int) {
 	}
 }
 
-// isSiteSilent reports whether the depot is delegated, and its site has no recent confirmation or was taken over from.
+// isSiteSilent reports whether the depot is delegated, and its site has no recent confirmation.
 func (o *oracle) isSiteSilent(depotIndex int) bool {
-	if o.HasTotals && o.isTakenOver(depotIDs[depotIndex]) {
-		return true
-	}
 	if !o.HasTotals || !slices.ContainsFunc(o.store.directory.GetDepots(), func(entry *wire.DepotEntry) bool { return entry.IsDelegated && entry.Id == depotIDs[depotIndex] }) {
 		return false
 	}

@@ -29,9 +29,7 @@ var sweepPercents = map[string]uint64{
 	"TestOfflineSchedules": 20, "TestOfflineEditSchedules": 6, "TestOfflineOCPPSchedules": 4,
 	"TestSlowMeterSchedules": 2, "TestLeaseOverloadSchedules": 2, "TestLeaseOverloadOCPPSchedules": 2, "TestLeaseOverloadOfflineSchedules": 2,
 	"TestPlanSchedules": 10, "TestPlanTotalSchedules": 2, "TestPlanOfflineSchedules": 2,
-	"TestSiteSchedules": 10, "TestSiteOutageSchedules": 2, "TestSiteOCPPSchedules": 2, "TestSiteTotalSchedules": 2, "TestSiteEditSchedules": 3, "TestSitePlanSchedules": 1,
-	"TestSiteTakeoverSchedules": 8, "TestSiteTakeoverMeterSchedules": 2, "TestSiteTakeoverOCPPSchedules": 2, "TestSiteTakeoverTotalSchedules": 2,
-	"TestSiteTakeoverEditSchedules": 2, "TestSiteTakeoverDeathSchedules": 1, "TestSiteTakeoverPlanSchedules": 1,
+	"TestSiteSchedules": 10, "TestSiteOutageSchedules": 2, "TestSiteOCPPSchedules": 2, "TestSiteTotalSchedules": 2, "TestSiteEditSchedules": 3, "TestSitePlanSchedules": 1, "TestSiteMeterSchedules": 2,
 }
 
 func TestSweep(t *testing.T) {

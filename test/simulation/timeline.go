@@ -46,8 +46,6 @@ type deviceState struct {
 	// isUnreported is set while an OCPP charger's report of its vehicle waits behind its other calls.
 	isUnreported   bool
 	isOwnerServing bool
-	// isInTakeover is set while isRestrictedByTakeover holds. P8 is then left to runSiteDeath.
-	isInTakeover bool
 }
 
 // recordState runs after every event, once the device's exposure is known.
@@ -62,7 +60,6 @@ func (o *oracle) recordState(d *device, limitAmps, fallbackAmps int32, acceptsGr
 		state.isUnreported = c.ocpp.station.charger.HasUnreportedVehicle(0)
 	}
 	state.isOwnerServing = d.slot.owner != nil && d.slot.owner.isServing()
-	state.isInTakeover = o.isRestrictedByTakeover(d.slot.depotID)
 	state.grantedFallbackAmps = d.observation.latestGrant.GetFallbackAmps()
 	if state.grantedAmps = d.observation.latestGrant.GetLimitAmps(); o.now-d.observation.latestGrantAt > o.getLongestHold(d) {
 		state.grantedAmps = state.grantedFallbackAmps
@@ -94,7 +91,7 @@ func (s *deviceState) isUnreachable() bool {
 
 // isUnserved reports whether the device can expect no share.
 func (s *deviceState) isUnserved() bool {
-	return !s.isActive || s.uncontrolledAmps > 0 || s.isInTakeover
+	return !s.isActive || s.uncontrolledAmps > 0
 }
 
 func (s *deviceState) isIdle() bool {

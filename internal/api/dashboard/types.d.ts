@@ -7,7 +7,6 @@ interface DepotHeader {
   condition: "no_owner" | "offline" | "stopped" | "unconfirmed" | "over_cap" | "restored" | "unresponsive" | "faulty" | "short" | "draining" | "paused" | "ok";
   owner?: string;
   outage?: { since: string; max_amps: number };
-  takeover?: { since: string };
 }
 
 interface DepotFigures {

@@ -51,10 +51,6 @@ func (r *report) addSiteOutages(depots []client.DepotSummary) {
 		if depot.Outage != nil {
 			r.addOutageLine(depot.ID, depot.Outage.Since, depot.Outage.MaxAmps)
 		}
-		if depot.Takeover != nil {
-			r.addLine("The central controllers have run %s since %s, because its site node was silent. It keeps its offline limit until that site returns or is attested as off.",
-				depot.ID, depot.Takeover.Since.Format(time.RFC3339))
-		}
 	}
 }
 

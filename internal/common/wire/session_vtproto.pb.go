@@ -234,7 +234,6 @@ func (m *Assignment) CloneVT() *Assignment {
 	r.AreSumCeilingsOutdated = m.AreSumCeilingsOutdated
 	r.LostCaps = m.LostCaps.CloneVT()
 	r.IsDelegated = m.IsDelegated
-	r.IsTakeover = m.IsTakeover
 	if rhs := m.Draining; rhs != nil {
 		tmpContainer := make([]*DrainingCharger, len(rhs))
 		for k, v := range rhs {
@@ -888,9 +887,6 @@ func (this *Assignment) EqualVT(that *Assignment) bool {
 		}
 	}
 	if this.IsDelegated != that.IsDelegated {
-		return false
-	}
-	if this.IsTakeover != that.IsTakeover {
 		return false
 	}
 	if !this.LostCaps.EqualVT(that.LostCaps) {
@@ -1832,18 +1828,6 @@ func (m *Assignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xea
-	}
-	if m.IsTakeover {
-		i--
-		if m.IsTakeover {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc8
 	}
 	if m.IsDelegated {
 		i--
@@ -2855,9 +2839,6 @@ func (m *Assignment) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.IsDelegated {
-		n += 3
-	}
-	if m.IsTakeover {
 		n += 3
 	}
 	if m.LostCaps != nil {
@@ -5103,26 +5084,6 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDelegated = bool(v != 0)
-		case 41:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsTakeover", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsTakeover = bool(v != 0)
 		case 141:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostCaps", wireType)

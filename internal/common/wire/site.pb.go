@@ -29,11 +29,9 @@ type Site struct {
 	// The only depot that it may own.
 	DepotId string `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
 	// Names an exclusive lock on one machine, which the process holds for its lifetime. It must not be empty.
-	LockId []byte `protobuf:"bytes,2,opt,name=lock_id,json=lockId,proto3" json:"lock_id,omitempty"`
-	// It follows D5.
-	AllowsTakeover bool `protobuf:"varint,3,opt,name=allows_takeover,json=allowsTakeover,proto3" json:"allows_takeover,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	LockId        []byte `protobuf:"bytes,2,opt,name=lock_id,json=lockId,proto3" json:"lock_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Site) Reset() {
@@ -78,13 +76,6 @@ func (x *Site) GetLockId() []byte {
 		return x.LockId
 	}
 	return nil
-}
-
-func (x *Site) GetAllowsTakeover() bool {
-	if x != nil {
-		return x.AllowsTakeover
-	}
-	return false
 }
 
 // SiteOutage is a time in which the store leader has not heard from the site to which a depot is delegated. It serves only status.
@@ -141,18 +132,16 @@ func (x *SiteOutage) GetMaxAmps() int32 {
 	return 0
 }
 
-// SiteContact starts or ends an outage, or starts a takeover.
+// SiteContact starts or ends an outage.
 type SiteContact struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	DepotId string                 `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
 	// That of the Delegation. Otherwise the contact is ignored.
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Absent if the site has been heard again.
-	Outage *SiteOutage `protobuf:"bytes,3,opt,name=outage,proto3" json:"outage,omitempty"`
-	// Gives the depot to a central controller (D1). outage is then ignored.
-	StartsTakeover bool `protobuf:"varint,4,opt,name=starts_takeover,json=startsTakeover,proto3" json:"starts_takeover,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Outage        *SiteOutage `protobuf:"bytes,3,opt,name=outage,proto3" json:"outage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SiteContact) Reset() {
@@ -206,122 +195,21 @@ func (x *SiteContact) GetOutage() *SiteOutage {
 	return nil
 }
 
-func (x *SiteContact) GetStartsTakeover() bool {
-	if x != nil {
-		return x.StartsTakeover
-	}
-	return false
-}
-
-// SiteTakeover is the time in which central controllers own a depot whose site node may still run.
-type SiteTakeover struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	SinceUnixMicros int64                  `protobuf:"varint,1,opt,name=since_unix_micros,json=sinceUnixMicros,proto3" json:"since_unix_micros,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *SiteTakeover) Reset() {
-	*x = SiteTakeover{}
-	mi := &file_ampgrant_wire_v1_site_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SiteTakeover) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SiteTakeover) ProtoMessage() {}
-
-func (x *SiteTakeover) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_site_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SiteTakeover.ProtoReflect.Descriptor instead.
-func (*SiteTakeover) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_site_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *SiteTakeover) GetSinceUnixMicros() int64 {
-	if x != nil {
-		return x.SinceUnixMicros
-	}
-	return 0
-}
-
-// StrayChargers lists chargers with CAPABILITY_TAKEOVER that are connected to a central gateway, and that no controller claims there.
-type StrayChargers struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ChargerIds    []string               `protobuf:"bytes,1,rep,name=charger_ids,json=chargerIds,proto3" json:"charger_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StrayChargers) Reset() {
-	*x = StrayChargers{}
-	mi := &file_ampgrant_wire_v1_site_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StrayChargers) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StrayChargers) ProtoMessage() {}
-
-func (x *StrayChargers) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_site_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StrayChargers.ProtoReflect.Descriptor instead.
-func (*StrayChargers) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_site_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *StrayChargers) GetChargerIds() []string {
-	if x != nil {
-		return x.ChargerIds
-	}
-	return nil
-}
-
 // Delegation lasts from the start of a site's epoch until that site is known to have stopped granting (D8).
-// The depot gets no other site meanwhile, and a central owner only by a takeover.
+// The depot gets no other owner meanwhile.
 type Delegation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// That of the site. It is empty if a restore has lost it.
-	LockId []byte `protobuf:"bytes,2,opt,name=lock_id,json=lockId,proto3" json:"lock_id,omitempty"`
-	// Absent beside takeover.
-	Outage *SiteOutage `protobuf:"bytes,3,opt,name=outage,proto3" json:"outage,omitempty"`
-	// That of the site. It is unset if a restore has opened the delegation.
-	AllowsTakeover bool          `protobuf:"varint,4,opt,name=allows_takeover,json=allowsTakeover,proto3" json:"allows_takeover,omitempty"`
-	Takeover       *SiteTakeover `protobuf:"bytes,5,opt,name=takeover,proto3" json:"takeover,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	LockId        []byte      `protobuf:"bytes,2,opt,name=lock_id,json=lockId,proto3" json:"lock_id,omitempty"`
+	Outage        *SiteOutage `protobuf:"bytes,3,opt,name=outage,proto3" json:"outage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Delegation) Reset() {
 	*x = Delegation{}
-	mi := &file_ampgrant_wire_v1_site_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_site_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -333,7 +221,7 @@ func (x *Delegation) String() string {
 func (*Delegation) ProtoMessage() {}
 
 func (x *Delegation) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_site_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_site_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -346,7 +234,7 @@ func (x *Delegation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delegation.ProtoReflect.Descriptor instead.
 func (*Delegation) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_site_proto_rawDescGZIP(), []int{5}
+	return file_ampgrant_wire_v1_site_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Delegation) GetEpoch() uint64 {
@@ -370,50 +258,27 @@ func (x *Delegation) GetOutage() *SiteOutage {
 	return nil
 }
 
-func (x *Delegation) GetAllowsTakeover() bool {
-	if x != nil {
-		return x.AllowsTakeover
-	}
-	return false
-}
-
-func (x *Delegation) GetTakeover() *SiteTakeover {
-	if x != nil {
-		return x.Takeover
-	}
-	return nil
-}
-
 var File_ampgrant_wire_v1_site_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_site_proto_rawDesc = "" +
 	"\n" +
-	"\x1bampgrant/wire/v1/site.proto\x12\x10ampgrant.wire.v1\"c\n" +
+	"\x1bampgrant/wire/v1/site.proto\x12\x10ampgrant.wire.v1\":\n" +
 	"\x04Site\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x17\n" +
-	"\alock_id\x18\x02 \x01(\fR\x06lockId\x12'\n" +
-	"\x0fallows_takeover\x18\x03 \x01(\bR\x0eallowsTakeover\"S\n" +
+	"\alock_id\x18\x02 \x01(\fR\x06lockId\"S\n" +
 	"\n" +
 	"SiteOutage\x12*\n" +
 	"\x11since_unix_micros\x18\x01 \x01(\x03R\x0fsinceUnixMicros\x12\x19\n" +
-	"\bmax_amps\x18\x02 \x01(\x05R\amaxAmps\"\x9d\x01\n" +
+	"\bmax_amps\x18\x02 \x01(\x05R\amaxAmps\"t\n" +
 	"\vSiteContact\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x124\n" +
-	"\x06outage\x18\x03 \x01(\v2\x1c.ampgrant.wire.v1.SiteOutageR\x06outage\x12'\n" +
-	"\x0fstarts_takeover\x18\x04 \x01(\bR\x0estartsTakeover\":\n" +
-	"\fSiteTakeover\x12*\n" +
-	"\x11since_unix_micros\x18\x01 \x01(\x03R\x0fsinceUnixMicros\"0\n" +
-	"\rStrayChargers\x12\x1f\n" +
-	"\vcharger_ids\x18\x01 \x03(\tR\n" +
-	"chargerIds\"\xd6\x01\n" +
+	"\x06outage\x18\x03 \x01(\v2\x1c.ampgrant.wire.v1.SiteOutageR\x06outage\"q\n" +
 	"\n" +
 	"Delegation\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\alock_id\x18\x02 \x01(\fR\x06lockId\x124\n" +
-	"\x06outage\x18\x03 \x01(\v2\x1c.ampgrant.wire.v1.SiteOutageR\x06outage\x12'\n" +
-	"\x0fallows_takeover\x18\x04 \x01(\bR\x0eallowsTakeover\x12:\n" +
-	"\btakeover\x18\x05 \x01(\v2\x1e.ampgrant.wire.v1.SiteTakeoverR\btakeoverB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
+	"\x06outage\x18\x03 \x01(\v2\x1c.ampgrant.wire.v1.SiteOutageR\x06outageB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
 
 var (
 	file_ampgrant_wire_v1_site_proto_rawDescOnce sync.Once
@@ -427,24 +292,21 @@ func file_ampgrant_wire_v1_site_proto_rawDescGZIP() []byte {
 	return file_ampgrant_wire_v1_site_proto_rawDescData
 }
 
-var file_ampgrant_wire_v1_site_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_ampgrant_wire_v1_site_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_ampgrant_wire_v1_site_proto_goTypes = []any{
-	(*Site)(nil),          // 0: ampgrant.wire.v1.Site
-	(*SiteOutage)(nil),    // 1: ampgrant.wire.v1.SiteOutage
-	(*SiteContact)(nil),   // 2: ampgrant.wire.v1.SiteContact
-	(*SiteTakeover)(nil),  // 3: ampgrant.wire.v1.SiteTakeover
-	(*StrayChargers)(nil), // 4: ampgrant.wire.v1.StrayChargers
-	(*Delegation)(nil),    // 5: ampgrant.wire.v1.Delegation
+	(*Site)(nil),        // 0: ampgrant.wire.v1.Site
+	(*SiteOutage)(nil),  // 1: ampgrant.wire.v1.SiteOutage
+	(*SiteContact)(nil), // 2: ampgrant.wire.v1.SiteContact
+	(*Delegation)(nil),  // 3: ampgrant.wire.v1.Delegation
 }
 var file_ampgrant_wire_v1_site_proto_depIdxs = []int32{
 	1, // 0: ampgrant.wire.v1.SiteContact.outage:type_name -> ampgrant.wire.v1.SiteOutage
 	1, // 1: ampgrant.wire.v1.Delegation.outage:type_name -> ampgrant.wire.v1.SiteOutage
-	3, // 2: ampgrant.wire.v1.Delegation.takeover:type_name -> ampgrant.wire.v1.SiteTakeover
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_site_proto_init() }
@@ -458,7 +320,7 @@ func file_ampgrant_wire_v1_site_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_site_proto_rawDesc), len(file_ampgrant_wire_v1_site_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -25,7 +25,6 @@ func (m *Site) CloneVT() *Site {
 	}
 	r := new(Site)
 	r.DepotId = m.DepotId
-	r.AllowsTakeover = m.AllowsTakeover
 	if rhs := m.LockId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -68,7 +67,6 @@ func (m *SiteContact) CloneVT() *SiteContact {
 	r.DepotId = m.DepotId
 	r.Epoch = m.Epoch
 	r.Outage = m.Outage.CloneVT()
-	r.StartsTakeover = m.StartsTakeover
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -80,44 +78,6 @@ func (m *SiteContact) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *SiteTakeover) CloneVT() *SiteTakeover {
-	if m == nil {
-		return (*SiteTakeover)(nil)
-	}
-	r := new(SiteTakeover)
-	r.SinceUnixMicros = m.SinceUnixMicros
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *SiteTakeover) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *StrayChargers) CloneVT() *StrayChargers {
-	if m == nil {
-		return (*StrayChargers)(nil)
-	}
-	r := new(StrayChargers)
-	if rhs := m.ChargerIds; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.ChargerIds = tmpContainer
-	}
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *StrayChargers) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
 func (m *Delegation) CloneVT() *Delegation {
 	if m == nil {
 		return (*Delegation)(nil)
@@ -125,8 +85,6 @@ func (m *Delegation) CloneVT() *Delegation {
 	r := new(Delegation)
 	r.Epoch = m.Epoch
 	r.Outage = m.Outage.CloneVT()
-	r.AllowsTakeover = m.AllowsTakeover
-	r.Takeover = m.Takeover.CloneVT()
 	if rhs := m.LockId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -153,9 +111,6 @@ func (this *Site) EqualVT(that *Site) bool {
 		return false
 	}
 	if string(this.LockId) != string(that.LockId) {
-		return false
-	}
-	if this.AllowsTakeover != that.AllowsTakeover {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -205,58 +160,11 @@ func (this *SiteContact) EqualVT(that *SiteContact) bool {
 	if !this.Outage.EqualVT(that.Outage) {
 		return false
 	}
-	if this.StartsTakeover != that.StartsTakeover {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *SiteContact) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*SiteContact)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *SiteTakeover) EqualVT(that *SiteTakeover) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.SinceUnixMicros != that.SinceUnixMicros {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *SiteTakeover) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*SiteTakeover)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *StrayChargers) EqualVT(that *StrayChargers) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if len(this.ChargerIds) != len(that.ChargerIds) {
-		return false
-	}
-	for i, vx := range this.ChargerIds {
-		vy := that.ChargerIds[i]
-		if vx != vy {
-			return false
-		}
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *StrayChargers) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*StrayChargers)
 	if !ok {
 		return false
 	}
@@ -275,12 +183,6 @@ func (this *Delegation) EqualVT(that *Delegation) bool {
 		return false
 	}
 	if !this.Outage.EqualVT(that.Outage) {
-		return false
-	}
-	if this.AllowsTakeover != that.AllowsTakeover {
-		return false
-	}
-	if !this.Takeover.EqualVT(that.Takeover) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -322,16 +224,6 @@ func (m *Site) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.AllowsTakeover {
-		i--
-		if m.AllowsTakeover {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
 	}
 	if len(m.LockId) > 0 {
 		i -= len(m.LockId)
@@ -423,16 +315,6 @@ func (m *SiteContact) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.StartsTakeover {
-		i--
-		if m.StartsTakeover {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
-	}
 	if m.Outage != nil {
 		size, err := m.Outage.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -454,86 +336,6 @@ func (m *SiteContact) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DepotId)))
 		i--
 		dAtA[i] = 0xa
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *SiteTakeover) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *SiteTakeover) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *SiteTakeover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.SinceUnixMicros != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SinceUnixMicros))
-		i--
-		dAtA[i] = 0x8
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *StrayChargers) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *StrayChargers) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *StrayChargers) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.ChargerIds) > 0 {
-		for iNdEx := len(m.ChargerIds) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.ChargerIds[iNdEx])
-			copy(dAtA[i:], m.ChargerIds[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ChargerIds[iNdEx])))
-			i--
-			dAtA[i] = 0xa
-		}
 	}
 	return len(dAtA) - i, nil
 }
@@ -567,26 +369,6 @@ func (m *Delegation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Takeover != nil {
-		size, err := m.Takeover.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x2a
-	}
-	if m.AllowsTakeover {
-		i--
-		if m.AllowsTakeover {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
 	}
 	if m.Outage != nil {
 		size, err := m.Outage.MarshalToSizedBufferVT(dAtA[:i])
@@ -627,9 +409,6 @@ func (m *Site) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.AllowsTakeover {
-		n += 2
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -667,38 +446,6 @@ func (m *SiteContact) SizeVT() (n int) {
 		l = m.Outage.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.StartsTakeover {
-		n += 2
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *SiteTakeover) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.SinceUnixMicros != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SinceUnixMicros))
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *StrayChargers) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if len(m.ChargerIds) > 0 {
-		for _, s := range m.ChargerIds {
-			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -718,13 +465,6 @@ func (m *Delegation) SizeVT() (n int) {
 	}
 	if m.Outage != nil {
 		l = m.Outage.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.AllowsTakeover {
-		n += 2
-	}
-	if m.Takeover != nil {
-		l = m.Takeover.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -826,26 +566,6 @@ func (m *Site) UnmarshalVT(dAtA []byte) error {
 				m.LockId = []byte{}
 			}
 			iNdEx = postIndex
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AllowsTakeover", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AllowsTakeover = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1073,179 +793,6 @@ func (m *SiteContact) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StartsTakeover", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.StartsTakeover = bool(v != 0)
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *SiteTakeover) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: SiteTakeover: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: SiteTakeover: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SinceUnixMicros", wireType)
-			}
-			m.SinceUnixMicros = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SinceUnixMicros |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *StrayChargers) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: StrayChargers: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: StrayChargers: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ChargerIds", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ChargerIds = append(m.ChargerIds, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1383,62 +930,6 @@ func (m *Delegation) UnmarshalVT(dAtA []byte) error {
 				m.Outage = &SiteOutage{}
 			}
 			if err := m.Outage.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AllowsTakeover", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AllowsTakeover = bool(v != 0)
-		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Takeover", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Takeover == nil {
-				m.Takeover = &SiteTakeover{}
-			}
-			if err := m.Takeover.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

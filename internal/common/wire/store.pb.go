@@ -3092,11 +3092,10 @@ type DepotEntry struct {
 	Labels map[string]string `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The depot has a RestoreHold.
 	IsHeld bool `protobuf:"varint,140,opt,name=is_held,json=isHeld,proto3" json:"is_held,omitempty"`
-	// The depot has an open Delegation without a takeover. Its owner is then a site node, or none.
+	// The depot has an open Delegation. Its owner is then a site node, or none.
 	IsDelegated bool `protobuf:"varint,40,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
-	// These two are those of the Delegation.
-	Outage        *SiteOutage   `protobuf:"bytes,41,opt,name=outage,proto3" json:"outage,omitempty"`
-	Takeover      *SiteTakeover `protobuf:"bytes,42,opt,name=takeover,proto3" json:"takeover,omitempty"`
+	// That of the Delegation.
+	Outage        *SiteOutage `protobuf:"bytes,41,opt,name=outage,proto3" json:"outage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3176,13 +3175,6 @@ func (x *DepotEntry) GetIsDelegated() bool {
 func (x *DepotEntry) GetOutage() *SiteOutage {
 	if x != nil {
 		return x.Outage
-	}
-	return nil
-}
-
-func (x *DepotEntry) GetTakeover() *SiteTakeover {
-	if x != nil {
-		return x.Takeover
 	}
 	return nil
 }
@@ -3603,7 +3595,7 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1a\n" +
 	"\bdraining\x18\x04 \x01(\bR\bdraining\x126\n" +
 	"\x17share_reduction_percent\x18\x05 \x01(\rR\x15shareReductionPercent\x12*\n" +
-	"\x04site\x18( \x01(\v2\x16.ampgrant.wire.v1.SiteR\x04site\"\xf4\x02\n" +
+	"\x04site\x18( \x01(\v2\x16.ampgrant.wire.v1.SiteR\x04site\"\xb8\x02\n" +
 	"\n" +
 	"DepotEntry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
@@ -3612,8 +3604,7 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x06labels\x18\x04 \x03(\v2(.ampgrant.wire.v1.DepotEntry.LabelsEntryR\x06labels\x12\x18\n" +
 	"\ais_held\x18\x8c\x01 \x01(\bR\x06isHeld\x12!\n" +
 	"\fis_delegated\x18( \x01(\bR\visDelegated\x124\n" +
-	"\x06outage\x18) \x01(\v2\x1c.ampgrant.wire.v1.SiteOutageR\x06outage\x12:\n" +
-	"\btakeover\x18* \x01(\v2\x1e.ampgrant.wire.v1.SiteTakeoverR\btakeover\x1a9\n" +
+	"\x06outage\x18) \x01(\v2\x1c.ampgrant.wire.v1.SiteOutageR\x06outage\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf2\x03\n" +
@@ -3701,7 +3692,6 @@ var file_ampgrant_wire_v1_store_proto_goTypes = []any{
 	(*RecoveryReview)(nil),    // 49: ampgrant.wire.v1.RecoveryReview
 	(*Site)(nil),              // 50: ampgrant.wire.v1.Site
 	(*SiteOutage)(nil),        // 51: ampgrant.wire.v1.SiteOutage
-	(*SiteTakeover)(nil),      // 52: ampgrant.wire.v1.SiteTakeover
 }
 var file_ampgrant_wire_v1_store_proto_depIdxs = []int32{
 	3,  // 0: ampgrant.wire.v1.Write.rules:type_name -> ampgrant.wire.v1.RuleBatch
@@ -3774,12 +3764,11 @@ var file_ampgrant_wire_v1_store_proto_depIdxs = []int32{
 	50, // 67: ampgrant.wire.v1.ControllerEntry.site:type_name -> ampgrant.wire.v1.Site
 	33, // 68: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
 	51, // 69: ampgrant.wire.v1.DepotEntry.outage:type_name -> ampgrant.wire.v1.SiteOutage
-	52, // 70: ampgrant.wire.v1.DepotEntry.takeover:type_name -> ampgrant.wire.v1.SiteTakeover
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_store_proto_init() }

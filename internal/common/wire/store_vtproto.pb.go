@@ -1153,7 +1153,6 @@ func (m *DepotEntry) CloneVT() *DepotEntry {
 	r.IsHeld = m.IsHeld
 	r.IsDelegated = m.IsDelegated
 	r.Outage = m.Outage.CloneVT()
-	r.Takeover = m.Takeover.CloneVT()
 	if rhs := m.Labels; rhs != nil {
 		tmpContainer := make(map[string]string, len(rhs))
 		for k, v := range rhs {
@@ -3212,9 +3211,6 @@ func (this *DepotEntry) EqualVT(that *DepotEntry) bool {
 		return false
 	}
 	if !this.Outage.EqualVT(that.Outage) {
-		return false
-	}
-	if !this.Takeover.EqualVT(that.Takeover) {
 		return false
 	}
 	if this.IsHeld != that.IsHeld {
@@ -6227,18 +6223,6 @@ func (m *DepotEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
-	if m.Takeover != nil {
-		size, err := m.Takeover.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xd2
-	}
 	if m.Outage != nil {
 		size, err := m.Outage.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7749,10 +7733,6 @@ func (m *DepotEntry) SizeVT() (n int) {
 	}
 	if m.Outage != nil {
 		l = m.Outage.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Takeover != nil {
-		l = m.Takeover.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsHeld {
@@ -15521,42 +15501,6 @@ func (m *DepotEntry) UnmarshalVT(dAtA []byte) error {
 				m.Outage = &SiteOutage{}
 			}
 			if err := m.Outage.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 42:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Takeover", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Takeover == nil {
-				m.Takeover = &SiteTakeover{}
-			}
-			if err := m.Takeover.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

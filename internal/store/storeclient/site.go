@@ -110,19 +110,3 @@ func (c *Client) ListSites(ctx context.Context) ([]*wire.ReportingSite, error) {
 	response, err := store.ListSites(ctx, &wire.ListSitesRequest{})
 	return response.GetSites(), err
 }
-
-// ReportStrayChargers makes one attempt. It is for gateways.
-func (c *Client) ReportStrayChargers(ctx context.Context, chargerIDs []string) (keptIDs []string, err error) {
-	leader, _ := c.tracker.getLeader()
-	if leader == nil {
-		return nil, ErrUnavailable
-	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	err = leader.call(ctx, func(ctx context.Context, store rpc.StoreClient) error {
-		kept, err := store.ReportStrayChargers(ctx, &wire.StrayChargers{ChargerIds: chargerIDs})
-		keptIDs = kept.GetChargerIds()
-		return err
-	})
-	return keptIDs, err
-}

@@ -30,9 +30,7 @@
 //     has a lease if its depot has a site node.
 //   - status_names_the_outage (uplink-outage): The depot still has fallbacks. Its status bounds them, and
 //     says since when it is offline. In site-outage, the status has that time and the offline limit.
-//   - dead_site_is_taken_over (site-death, site-split, site-spare): Within 20 s, the status of a depot of
-//     native chargers has a takeover and a central owner.
-//   - depot_moves_with_its_site (those, and site-removal): The site gets its depot back. Without
+//   - depot_moves_with_its_site (site-death, site-spare, site-removal): The site gets its depot back. Without
 //     site_node, a central owner has all of its chargers.
 //
 // The run ends early after a crash or a missed recovery.

@@ -27,7 +27,6 @@ const (
 	expectQuirksWithinCap = "untrusted_chargers_within_cap"
 	expectQuirksCharge    = "untrusted_chargers_charge"
 	expectOfflineStatus   = "status_names_the_outage"
-	expectSiteTakeover    = "dead_site_is_taken_over"
 	expectSiteHandback    = "depot_moves_with_its_site"
 	expectFallback        = "fallbacks_within_30s"
 )

@@ -77,13 +77,11 @@ func newCluster(startTime time.Time, depot *wire.Depot) (*cluster, error) {
 	for index, config := range depot.Chargers {
 		d := &device{Charger: charger.Boot(charger.Persistent{}), route: delivery.Route{ConnectionID: uint64(index + 1)}}
 		var err error
-		if d.handle, err = c.owner.Attach(config.Id, []byte(config.Id)); err == nil {
-			err = c.owner.HandleHello(d.handle, charger.NewHello(config.Id, false).Capabilities)
-		}
-		if err != nil {
+		if d.handle, err = c.owner.Attach(config.Id, []byte(config.Id)); err != nil {
 			return nil, fmt.Errorf("charger %q: %w", config.Id, err)
 		}
 		c.devices, c.byID[config.Id] = append(c.devices, d), d
+		c.owner.HandleHello(d.handle, charger.NewHello(config.Id, false).Capabilities)
 		c.performActions(d, d.HandleConnect(c.readChargerClock()))
 	}
 	return c, nil

@@ -21,11 +21,8 @@ import (
 
 // The state file is a 32-byte line with the format version, a 32-byte secret,
 // and one record for each charger: a 16-byte hash of its id, then its boot id,
-// fallback and generation in little-endian order. A second file has
-// the takeover epoch of each record, up to the last one that is not 0.
+// fallback and generation in little-endian order.
 const (
-	epochFileName    = "takeovers.state"
-	epochBytes       = 8
 	stateFileName    = "chargers.state"
 	stateFileMagic   = "ampgrant simulator state, v0001\n"
 	stateHeaderBytes = len(stateFileMagic) + 32
@@ -46,8 +43,8 @@ type stateRecord struct {
 // stateFile stores the records. A write survives the end of the process, which
 // stands for a power loss at the chargers, and is not synced to the disk.
 type stateFile struct {
-	file, epochFile *os.File
-	secret          []byte
+	file   *os.File
+	secret []byte
 	// records is guarded by the fleet's mutex, and each record by its device's.
 	records map[idHash]*stateRecord
 	// sizeBytes includes records that are allocated and not yet written.
@@ -63,11 +60,8 @@ func openStateFile(directory string) (*stateFile, error) {
 		return nil, err
 	}
 	s := &stateFile{file: file, records: map[idHash]*stateRecord{}}
-	if s.epochFile, err = os.OpenFile(filepath.Join(directory, epochFileName), os.O_RDWR|os.O_CREATE, 0o600); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
 	if err := s.load(); err != nil {
-		return nil, errors.Join(fmt.Errorf("load %s: %w", file.Name(), err), file.Close(), s.epochFile.Close())
+		return nil, errors.Join(fmt.Errorf("load %s: %w", file.Name(), err), file.Close())
 	}
 	return s, nil
 }
@@ -95,24 +89,13 @@ func (s *stateFile) load() error {
 	}
 	s.secret = bytes.Clone(content[len(stateFileMagic):stateHeaderBytes])
 	s.sizeBytes = int64(stateHeaderBytes)
-	epochs, err := io.ReadAll(s.epochFile)
-	if err != nil {
-		return err
-	}
 	for encoded := range slices.Chunk(content[stateHeaderBytes:], stateRecordBytes) {
 		record := s.allocateRecord(idHash(encoded))
 		record.BootID = binary.LittleEndian.Uint64(encoded[16:])
 		record.FallbackAmps = int32(binary.LittleEndian.Uint32(encoded[24:]))
 		record.generation = binary.LittleEndian.Uint32(encoded[28:])
-		if offset := record.getEpochOffset(); offset+epochBytes <= int64(len(epochs)) {
-			record.TakeoverEpoch = binary.LittleEndian.Uint64(epochs[offset:])
-		}
 	}
 	return nil
-}
-
-func (r *stateRecord) getEpochOffset() int64 {
-	return (r.offset - int64(stateHeaderBytes)) / stateRecordBytes * epochBytes
 }
 
 // getRecord returns the stored record of a charger, or that of a new device.
@@ -139,9 +122,6 @@ func (s *stateFile) writeRecord(record *stateRecord) error {
 	binary.LittleEndian.PutUint32(encoded[24:], uint32(record.FallbackAmps))
 	binary.LittleEndian.PutUint32(encoded[28:], record.generation)
 	_, err := s.file.WriteAt(encoded[:], record.offset)
-	if err == nil && record.TakeoverEpoch != 0 {
-		_, err = s.epochFile.WriteAt(binary.LittleEndian.AppendUint64(nil, record.TakeoverEpoch), record.getEpochOffset())
-	}
 	return err
 }
 
@@ -153,5 +133,5 @@ func (s *stateFile) deriveKey(chargerID string, generation uint32) ed25519.Priva
 }
 
 func (s *stateFile) close() error {
-	return errors.Join(s.file.Sync(), s.file.Close(), s.epochFile.Sync(), s.epochFile.Close())
+	return errors.Join(s.file.Sync(), s.file.Close())
 }

@@ -101,13 +101,11 @@ def check_meters(history, report):
 def check_offline_limits(history, report):
     for depot in history.depots.values():
         for fault in history.list_faults(0, inf, "majority", "site", "link", depot_id=depot["id"]) if "offline_percent" in depot else []:
-            is_taken_over = fault["scope"] == "site" and fault["name"] != "terminate" and any(
-                fault["start"] < takeover["time"] < fault["end"] for charger in depot["chargers"] for takeover in history.select_events("takeover", charger["id"]))
-            if fault["scope"] == "majority" or fault["name"] in ("cut the uplink", "cut all") or fault.get("is_serving") or is_taken_over:
+            if fault["scope"] == "majority" or fault["name"] in ("cut the uplink", "cut all") or fault.get("is_serving"):
                 bound = history.get_circuit_timeline("held", depot["id"], "root"), depot["circuits"][0]["rating_amps"] * depot["offline_percent"] // 100, [depot["id"]]
                 # While only the site is cut off, a central owner may have had the depot all along, and no offline limit applies.
                 central_times = [grant["time"] for charger in depot["chargers"] for grant in history.select_events("grant", charger["id"])
-                                 if fault["name"] in ("isolate", "mute") and not is_taken_over and grant["time"] > fault["active"][0] and not grant["host"].startswith(SITE_HOST_PREFIX)]
+                                 if fault["name"] in ("isolate", "mute") and grant["time"] > fault["active"][0] and not grant["host"].startswith(SITE_HOST_PREFIX)]
                 end = min([fault["active"][1], *central_times])
                 require_bound(history, report, "offline limit", bound, fault["active"][0] + HOLD_SECONDS, end, f"{depot['id']} in '{fault['name']}'", "held")
 

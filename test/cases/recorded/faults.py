@@ -141,7 +141,7 @@ class Injector:
 
     @asynccontextmanager
     async def send_chargers_away_and_back(self, generator, depot):
-        """Most chargers lose their running site until a takeover is due. Some then reboot, and reach only the site again."""
+        """Most chargers lose their running site for 11 to 22 s. Some then reboot, and reach only the site again."""
         site, chargers = self.cluster.sites[depot["id"]], depot["chargers"][generator.randrange(2):]
         async with self.cluster.drop_packets(self.list_source_hosts(chargers), [site.host]):
             await asyncio.sleep(generator.uniform(11, 22))

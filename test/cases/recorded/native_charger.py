@@ -8,7 +8,6 @@ from fleet import MAX_AMPS, VOLTAGE, is_movable
 from testbed import decode_message, encode_message
 
 AVAILABLE, CHARGING, SUSPENDED_BY_CHARGER = 1, 6, 8
-CAPABILITY_TAKEOVER = 4
 
 
 def encode_zigzag(value):
@@ -22,8 +21,7 @@ class NativeCharger(testbed.Charger):
         self.record, self.source_host, self.site, self.phase_count = record, source_host, cluster.sites.get(depot["id"]), len(charger["phases"])
         self.register_wh, self.metered_time, self.stay, self.ended_stay = 1_000_000.0, record.get_time(), None, None
         is_probe = depot["labels"]["kind"] == "probe"
-        self.lists_steps, self.takeover_epoch = index % (8 if self.site else 4) != 3, 0
-        self.capability = CAPABILITY_TAKEOVER * self.lists_steps
+        self.lists_steps = index % (8 if self.site else 4) != 3
         super().__init__(cluster, charger["id"], home_index=0 if self.site else index, requests_standby=is_probe or index % 2 == 0)
 
     def list_hosts(self):
@@ -54,19 +52,12 @@ class NativeCharger(testbed.Charger):
                                   steps=[[self.convert_to_time(step.get(1, 0)), step.get(2, 0)] for step in steps], host=path.host)
         super().handle_payload(path, payload)
 
-    def handle_owner_frame(self, path, kind, fields, boot_id):
-        epoch, is_takeover = (dict(fields).get(number, 0) for number in (1, 2))
-        if kind == 2 and is_takeover and boot_id == self.boot_id and epoch > self.takeover_epoch:
-            self.takeover_epoch = epoch
-            self.record.add_event("takeover", charger=self.id, epoch=epoch)
-        super().handle_owner_frame(path, kind, fields, boot_id)
-
     def encode_optional_status_fields(self):
         self.record.add_event("status", charger=self.id, boot_id=self.boot_id, clock=self.status_clock, key=self.grant_id)
-        encoded = encode_message({17: self.takeover_epoch})
+        encoded = b""
         if self.lists_steps and self.grant_id[1] == 0:
             encoded += b"".join(encode_message({13: encode_message({1: clock, 2: amps})}) for clock, amps in self.steps if clock > self.status_clock)
-            encoded += encode_message({14: True, 18: self.expiry_clock * (self.expiry_clock > self.status_clock)})
+            encoded += encode_message({14: True})
         return encoded if is_movable(self.id) else encoded + self.encode_connector()
 
     def encode_connector(self):

@@ -81,7 +81,7 @@ export function showFleet(signal) {
   /** @type {(depots: DepotHeader[] | undefined) => void} */
   const renderDepots = (depots) => {
     renderDepotTotals(depots);
-    renderContent("#outages", ...(depots ?? []).filter((depot) => depot.outage || depot.takeover).slice(0, maxOutageCount).map((depot) => createCallout("critical", describeOutage(depot))));
+    renderContent("#outages", ...(depots ?? []).filter((depot) => depot.outage).slice(0, maxOutageCount).map((depot) => createCallout("critical", describeOutage(depot))));
     const matches = depots && filterRows(depots, filter.value, ({ id, condition, labels }) => ({ names: [id, conditions[condition].name], labels }));
     const noMatchText = hasSearchResult ? "" : "No depot has this id or label. To find a charger, enter its whole id.";
     const emptyText = filter.value ? noMatchText : "There are no depots that this token may see.";

@@ -34,9 +34,8 @@ export function createConditionBadge({ condition }) {
   return createBadge(conditions[condition].severity, conditions[condition].name);
 }
 
-/** @param {DepotHeader} depot @returns {string} Empty unless the depot's site node is offline or was taken over from. */
-export function describeOutage({ id, outage, takeover }) {
-  if (takeover) return `The central controllers have run ${id} since ${new Date(takeover.since).toLocaleString()}, because its site node was silent. It keeps its offline limit until that site returns or is attested as off.`;
+/** @param {DepotHeader} depot @returns {string} Empty unless the store does not hear from the depot's site node. */
+export function describeOutage({ id, outage }) {
   if (!outage) return "";
   return `${id} has been offline since ${new Date(outage.since).toLocaleString()}, and may draw ${formatNumber(outage.max_amps)} A. No new rule reaches it until its site node is heard again.`;
 }

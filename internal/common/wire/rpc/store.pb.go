@@ -25,7 +25,7 @@ var File_ampgrant_rpc_v1_store_proto protoreflect.FileDescriptor
 
 const file_ampgrant_rpc_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1bampgrant/rpc/v1/store.proto\x12\x0fampgrant.rpc.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\"ampgrant/wire/v1/certificate.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a ampgrant/wire/v1/passwords.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1bampgrant/wire/v1/site.proto\x1a#ampgrant/wire/v1/site_service.proto\x1a\x1campgrant/wire/v1/store.proto\x1a$ampgrant/wire/v1/store_service.proto\x1a\"ampgrant/wire/v1/token_lease.proto2\xb3\x0f\n" +
+	"\x1bampgrant/rpc/v1/store.proto\x12\x0fampgrant.rpc.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\"ampgrant/wire/v1/certificate.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a ampgrant/wire/v1/passwords.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a#ampgrant/wire/v1/site_service.proto\x1a\x1campgrant/wire/v1/store.proto\x1a$ampgrant/wire/v1/store_service.proto\x1a\"ampgrant/wire/v1/token_lease.proto2\xda\x0e\n" +
 	"\x05Store\x12U\n" +
 	"\vWatchMember\x12$.ampgrant.wire.v1.WatchMemberRequest\x1a\x1e.ampgrant.wire.v1.MemberStatus0\x01\x12R\n" +
 	"\n" +
@@ -36,8 +36,7 @@ const file_ampgrant_rpc_v1_store_proto_rawDesc = "" +
 	"\tQuerySite\x12\x1b.ampgrant.wire.v1.SiteQuery\x1a\x1c.ampgrant.wire.v1.SiteAnswer\x12T\n" +
 	"\tListSites\x12\".ampgrant.wire.v1.ListSitesRequest\x1a#.ampgrant.wire.v1.ListSitesResponse\x12^\n" +
 	"\x0eWatchDirectory\x12'.ampgrant.wire.v1.WatchDirectoryRequest\x1a!.ampgrant.wire.v1.DirectoryUpdate0\x01\x12P\n" +
-	"\aSession\x12 .ampgrant.wire.v1.SessionRequest\x1a\x1f.ampgrant.wire.v1.SessionUpdate(\x010\x01\x12W\n" +
-	"\x13ReportStrayChargers\x12\x1f.ampgrant.wire.v1.StrayChargers\x1a\x1f.ampgrant.wire.v1.StrayChargers\x12L\n" +
+	"\aSession\x12 .ampgrant.wire.v1.SessionRequest\x1a\x1f.ampgrant.wire.v1.SessionUpdate(\x010\x01\x12L\n" +
 	"\x05Write\x12\x1f.ampgrant.wire.v1.WriteRequests\x1a\x1e.ampgrant.wire.v1.WriteReplies(\x010\x01\x12<\n" +
 	"\x04Read\x12\x16.ampgrant.wire.v1.Read\x1a\x1c.ampgrant.wire.v1.ReadResult\x12Y\n" +
 	"\x0fRenewTokenLease\x12#.ampgrant.wire.v1.TokenLeaseRequest\x1a!.ampgrant.wire.v1.TokenLeaseGrant\x12Z\n" +
@@ -63,39 +62,38 @@ var file_ampgrant_rpc_v1_store_proto_goTypes = []any{
 	(*wire.ListSitesRequest)(nil),        // 6: ampgrant.wire.v1.ListSitesRequest
 	(*wire.WatchDirectoryRequest)(nil),   // 7: ampgrant.wire.v1.WatchDirectoryRequest
 	(*wire.SessionRequest)(nil),          // 8: ampgrant.wire.v1.SessionRequest
-	(*wire.StrayChargers)(nil),           // 9: ampgrant.wire.v1.StrayChargers
-	(*wire.WriteRequests)(nil),           // 10: ampgrant.wire.v1.WriteRequests
-	(*wire.Read)(nil),                    // 11: ampgrant.wire.v1.Read
-	(*wire.TokenLeaseRequest)(nil),       // 12: ampgrant.wire.v1.TokenLeaseRequest
-	(*wire.ListMembersRequest)(nil),      // 13: ampgrant.wire.v1.ListMembersRequest
-	(*wire.AddMemberRequest)(nil),        // 14: ampgrant.wire.v1.AddMemberRequest
-	(*wire.RemoveMemberRequest)(nil),     // 15: ampgrant.wire.v1.RemoveMemberRequest
-	(*wire.GetClockRequest)(nil),         // 16: ampgrant.wire.v1.GetClockRequest
-	(*wire.CorrectClockRequest)(nil),     // 17: ampgrant.wire.v1.CorrectClockRequest
-	(*wire.ForgetNodeRequest)(nil),       // 18: ampgrant.wire.v1.ForgetNodeRequest
-	(*wire.WatchPasswordsRequest)(nil),   // 19: ampgrant.wire.v1.WatchPasswordsRequest
-	(*wire.FinalizeUpgradeRequest)(nil),  // 20: ampgrant.wire.v1.FinalizeUpgradeRequest
-	(*wire.BackupRequest)(nil),           // 21: ampgrant.wire.v1.BackupRequest
-	(*wire.ReadLogRequest)(nil),          // 22: ampgrant.wire.v1.ReadLogRequest
-	(*wire.MemberStatus)(nil),            // 23: ampgrant.wire.v1.MemberStatus
-	(*wire.ReportNodeResponse)(nil),      // 24: ampgrant.wire.v1.ReportNodeResponse
-	(*wire.Directory)(nil),               // 25: ampgrant.wire.v1.Directory
-	(*wire.SiteAnswer)(nil),              // 26: ampgrant.wire.v1.SiteAnswer
-	(*wire.ListSitesResponse)(nil),       // 27: ampgrant.wire.v1.ListSitesResponse
-	(*wire.DirectoryUpdate)(nil),         // 28: ampgrant.wire.v1.DirectoryUpdate
-	(*wire.SessionUpdate)(nil),           // 29: ampgrant.wire.v1.SessionUpdate
-	(*wire.WriteReplies)(nil),            // 30: ampgrant.wire.v1.WriteReplies
-	(*wire.ReadResult)(nil),              // 31: ampgrant.wire.v1.ReadResult
-	(*wire.TokenLeaseGrant)(nil),         // 32: ampgrant.wire.v1.TokenLeaseGrant
-	(*wire.ListMembersResponse)(nil),     // 33: ampgrant.wire.v1.ListMembersResponse
-	(*wire.AddMemberResponse)(nil),       // 34: ampgrant.wire.v1.AddMemberResponse
-	(*wire.RemoveMemberResponse)(nil),    // 35: ampgrant.wire.v1.RemoveMemberResponse
-	(*wire.ClockStatus)(nil),             // 36: ampgrant.wire.v1.ClockStatus
-	(*wire.ForgetNodeResponse)(nil),      // 37: ampgrant.wire.v1.ForgetNodeResponse
-	(*wire.PasswordList)(nil),            // 38: ampgrant.wire.v1.PasswordList
-	(*wire.FinalizeUpgradeResponse)(nil), // 39: ampgrant.wire.v1.FinalizeUpgradeResponse
-	(*wire.BackupChunk)(nil),             // 40: ampgrant.wire.v1.BackupChunk
-	(*wire.LogBatch)(nil),                // 41: ampgrant.wire.v1.LogBatch
+	(*wire.WriteRequests)(nil),           // 9: ampgrant.wire.v1.WriteRequests
+	(*wire.Read)(nil),                    // 10: ampgrant.wire.v1.Read
+	(*wire.TokenLeaseRequest)(nil),       // 11: ampgrant.wire.v1.TokenLeaseRequest
+	(*wire.ListMembersRequest)(nil),      // 12: ampgrant.wire.v1.ListMembersRequest
+	(*wire.AddMemberRequest)(nil),        // 13: ampgrant.wire.v1.AddMemberRequest
+	(*wire.RemoveMemberRequest)(nil),     // 14: ampgrant.wire.v1.RemoveMemberRequest
+	(*wire.GetClockRequest)(nil),         // 15: ampgrant.wire.v1.GetClockRequest
+	(*wire.CorrectClockRequest)(nil),     // 16: ampgrant.wire.v1.CorrectClockRequest
+	(*wire.ForgetNodeRequest)(nil),       // 17: ampgrant.wire.v1.ForgetNodeRequest
+	(*wire.WatchPasswordsRequest)(nil),   // 18: ampgrant.wire.v1.WatchPasswordsRequest
+	(*wire.FinalizeUpgradeRequest)(nil),  // 19: ampgrant.wire.v1.FinalizeUpgradeRequest
+	(*wire.BackupRequest)(nil),           // 20: ampgrant.wire.v1.BackupRequest
+	(*wire.ReadLogRequest)(nil),          // 21: ampgrant.wire.v1.ReadLogRequest
+	(*wire.MemberStatus)(nil),            // 22: ampgrant.wire.v1.MemberStatus
+	(*wire.ReportNodeResponse)(nil),      // 23: ampgrant.wire.v1.ReportNodeResponse
+	(*wire.Directory)(nil),               // 24: ampgrant.wire.v1.Directory
+	(*wire.SiteAnswer)(nil),              // 25: ampgrant.wire.v1.SiteAnswer
+	(*wire.ListSitesResponse)(nil),       // 26: ampgrant.wire.v1.ListSitesResponse
+	(*wire.DirectoryUpdate)(nil),         // 27: ampgrant.wire.v1.DirectoryUpdate
+	(*wire.SessionUpdate)(nil),           // 28: ampgrant.wire.v1.SessionUpdate
+	(*wire.WriteReplies)(nil),            // 29: ampgrant.wire.v1.WriteReplies
+	(*wire.ReadResult)(nil),              // 30: ampgrant.wire.v1.ReadResult
+	(*wire.TokenLeaseGrant)(nil),         // 31: ampgrant.wire.v1.TokenLeaseGrant
+	(*wire.ListMembersResponse)(nil),     // 32: ampgrant.wire.v1.ListMembersResponse
+	(*wire.AddMemberResponse)(nil),       // 33: ampgrant.wire.v1.AddMemberResponse
+	(*wire.RemoveMemberResponse)(nil),    // 34: ampgrant.wire.v1.RemoveMemberResponse
+	(*wire.ClockStatus)(nil),             // 35: ampgrant.wire.v1.ClockStatus
+	(*wire.ForgetNodeResponse)(nil),      // 36: ampgrant.wire.v1.ForgetNodeResponse
+	(*wire.PasswordList)(nil),            // 37: ampgrant.wire.v1.PasswordList
+	(*wire.FinalizeUpgradeResponse)(nil), // 38: ampgrant.wire.v1.FinalizeUpgradeResponse
+	(*wire.BackupChunk)(nil),             // 39: ampgrant.wire.v1.BackupChunk
+	(*wire.LogBatch)(nil),                // 40: ampgrant.wire.v1.LogBatch
 }
 var file_ampgrant_rpc_v1_store_proto_depIdxs = []int32{
 	0,  // 0: ampgrant.rpc.v1.Store.WatchMember:input_type -> ampgrant.wire.v1.WatchMemberRequest
@@ -107,45 +105,43 @@ var file_ampgrant_rpc_v1_store_proto_depIdxs = []int32{
 	6,  // 6: ampgrant.rpc.v1.Store.ListSites:input_type -> ampgrant.wire.v1.ListSitesRequest
 	7,  // 7: ampgrant.rpc.v1.Store.WatchDirectory:input_type -> ampgrant.wire.v1.WatchDirectoryRequest
 	8,  // 8: ampgrant.rpc.v1.Store.Session:input_type -> ampgrant.wire.v1.SessionRequest
-	9,  // 9: ampgrant.rpc.v1.Store.ReportStrayChargers:input_type -> ampgrant.wire.v1.StrayChargers
-	10, // 10: ampgrant.rpc.v1.Store.Write:input_type -> ampgrant.wire.v1.WriteRequests
-	11, // 11: ampgrant.rpc.v1.Store.Read:input_type -> ampgrant.wire.v1.Read
-	12, // 12: ampgrant.rpc.v1.Store.RenewTokenLease:input_type -> ampgrant.wire.v1.TokenLeaseRequest
-	13, // 13: ampgrant.rpc.v1.Store.ListMembers:input_type -> ampgrant.wire.v1.ListMembersRequest
-	14, // 14: ampgrant.rpc.v1.Store.AddMember:input_type -> ampgrant.wire.v1.AddMemberRequest
-	15, // 15: ampgrant.rpc.v1.Store.RemoveMember:input_type -> ampgrant.wire.v1.RemoveMemberRequest
-	16, // 16: ampgrant.rpc.v1.Store.GetClock:input_type -> ampgrant.wire.v1.GetClockRequest
-	17, // 17: ampgrant.rpc.v1.Store.CorrectClock:input_type -> ampgrant.wire.v1.CorrectClockRequest
-	18, // 18: ampgrant.rpc.v1.Store.ForgetNode:input_type -> ampgrant.wire.v1.ForgetNodeRequest
-	19, // 19: ampgrant.rpc.v1.Store.WatchPasswords:input_type -> ampgrant.wire.v1.WatchPasswordsRequest
-	20, // 20: ampgrant.rpc.v1.Store.FinalizeUpgrade:input_type -> ampgrant.wire.v1.FinalizeUpgradeRequest
-	21, // 21: ampgrant.rpc.v1.Store.Backup:input_type -> ampgrant.wire.v1.BackupRequest
-	22, // 22: ampgrant.rpc.v1.Store.ReadLog:input_type -> ampgrant.wire.v1.ReadLogRequest
-	23, // 23: ampgrant.rpc.v1.Store.WatchMember:output_type -> ampgrant.wire.v1.MemberStatus
-	24, // 24: ampgrant.rpc.v1.Store.ReportNode:output_type -> ampgrant.wire.v1.ReportNodeResponse
-	25, // 25: ampgrant.rpc.v1.Store.GetLocalDirectory:output_type -> ampgrant.wire.v1.Directory
-	3,  // 26: ampgrant.rpc.v1.Store.ExtendCertificate:output_type -> ampgrant.wire.v1.GatewayCertificate
-	5,  // 27: ampgrant.rpc.v1.Store.ServeSite:output_type -> ampgrant.wire.v1.SiteQuery
-	26, // 28: ampgrant.rpc.v1.Store.QuerySite:output_type -> ampgrant.wire.v1.SiteAnswer
-	27, // 29: ampgrant.rpc.v1.Store.ListSites:output_type -> ampgrant.wire.v1.ListSitesResponse
-	28, // 30: ampgrant.rpc.v1.Store.WatchDirectory:output_type -> ampgrant.wire.v1.DirectoryUpdate
-	29, // 31: ampgrant.rpc.v1.Store.Session:output_type -> ampgrant.wire.v1.SessionUpdate
-	9,  // 32: ampgrant.rpc.v1.Store.ReportStrayChargers:output_type -> ampgrant.wire.v1.StrayChargers
-	30, // 33: ampgrant.rpc.v1.Store.Write:output_type -> ampgrant.wire.v1.WriteReplies
-	31, // 34: ampgrant.rpc.v1.Store.Read:output_type -> ampgrant.wire.v1.ReadResult
-	32, // 35: ampgrant.rpc.v1.Store.RenewTokenLease:output_type -> ampgrant.wire.v1.TokenLeaseGrant
-	33, // 36: ampgrant.rpc.v1.Store.ListMembers:output_type -> ampgrant.wire.v1.ListMembersResponse
-	34, // 37: ampgrant.rpc.v1.Store.AddMember:output_type -> ampgrant.wire.v1.AddMemberResponse
-	35, // 38: ampgrant.rpc.v1.Store.RemoveMember:output_type -> ampgrant.wire.v1.RemoveMemberResponse
-	36, // 39: ampgrant.rpc.v1.Store.GetClock:output_type -> ampgrant.wire.v1.ClockStatus
-	36, // 40: ampgrant.rpc.v1.Store.CorrectClock:output_type -> ampgrant.wire.v1.ClockStatus
-	37, // 41: ampgrant.rpc.v1.Store.ForgetNode:output_type -> ampgrant.wire.v1.ForgetNodeResponse
-	38, // 42: ampgrant.rpc.v1.Store.WatchPasswords:output_type -> ampgrant.wire.v1.PasswordList
-	39, // 43: ampgrant.rpc.v1.Store.FinalizeUpgrade:output_type -> ampgrant.wire.v1.FinalizeUpgradeResponse
-	40, // 44: ampgrant.rpc.v1.Store.Backup:output_type -> ampgrant.wire.v1.BackupChunk
-	41, // 45: ampgrant.rpc.v1.Store.ReadLog:output_type -> ampgrant.wire.v1.LogBatch
-	23, // [23:46] is the sub-list for method output_type
-	0,  // [0:23] is the sub-list for method input_type
+	9,  // 9: ampgrant.rpc.v1.Store.Write:input_type -> ampgrant.wire.v1.WriteRequests
+	10, // 10: ampgrant.rpc.v1.Store.Read:input_type -> ampgrant.wire.v1.Read
+	11, // 11: ampgrant.rpc.v1.Store.RenewTokenLease:input_type -> ampgrant.wire.v1.TokenLeaseRequest
+	12, // 12: ampgrant.rpc.v1.Store.ListMembers:input_type -> ampgrant.wire.v1.ListMembersRequest
+	13, // 13: ampgrant.rpc.v1.Store.AddMember:input_type -> ampgrant.wire.v1.AddMemberRequest
+	14, // 14: ampgrant.rpc.v1.Store.RemoveMember:input_type -> ampgrant.wire.v1.RemoveMemberRequest
+	15, // 15: ampgrant.rpc.v1.Store.GetClock:input_type -> ampgrant.wire.v1.GetClockRequest
+	16, // 16: ampgrant.rpc.v1.Store.CorrectClock:input_type -> ampgrant.wire.v1.CorrectClockRequest
+	17, // 17: ampgrant.rpc.v1.Store.ForgetNode:input_type -> ampgrant.wire.v1.ForgetNodeRequest
+	18, // 18: ampgrant.rpc.v1.Store.WatchPasswords:input_type -> ampgrant.wire.v1.WatchPasswordsRequest
+	19, // 19: ampgrant.rpc.v1.Store.FinalizeUpgrade:input_type -> ampgrant.wire.v1.FinalizeUpgradeRequest
+	20, // 20: ampgrant.rpc.v1.Store.Backup:input_type -> ampgrant.wire.v1.BackupRequest
+	21, // 21: ampgrant.rpc.v1.Store.ReadLog:input_type -> ampgrant.wire.v1.ReadLogRequest
+	22, // 22: ampgrant.rpc.v1.Store.WatchMember:output_type -> ampgrant.wire.v1.MemberStatus
+	23, // 23: ampgrant.rpc.v1.Store.ReportNode:output_type -> ampgrant.wire.v1.ReportNodeResponse
+	24, // 24: ampgrant.rpc.v1.Store.GetLocalDirectory:output_type -> ampgrant.wire.v1.Directory
+	3,  // 25: ampgrant.rpc.v1.Store.ExtendCertificate:output_type -> ampgrant.wire.v1.GatewayCertificate
+	5,  // 26: ampgrant.rpc.v1.Store.ServeSite:output_type -> ampgrant.wire.v1.SiteQuery
+	25, // 27: ampgrant.rpc.v1.Store.QuerySite:output_type -> ampgrant.wire.v1.SiteAnswer
+	26, // 28: ampgrant.rpc.v1.Store.ListSites:output_type -> ampgrant.wire.v1.ListSitesResponse
+	27, // 29: ampgrant.rpc.v1.Store.WatchDirectory:output_type -> ampgrant.wire.v1.DirectoryUpdate
+	28, // 30: ampgrant.rpc.v1.Store.Session:output_type -> ampgrant.wire.v1.SessionUpdate
+	29, // 31: ampgrant.rpc.v1.Store.Write:output_type -> ampgrant.wire.v1.WriteReplies
+	30, // 32: ampgrant.rpc.v1.Store.Read:output_type -> ampgrant.wire.v1.ReadResult
+	31, // 33: ampgrant.rpc.v1.Store.RenewTokenLease:output_type -> ampgrant.wire.v1.TokenLeaseGrant
+	32, // 34: ampgrant.rpc.v1.Store.ListMembers:output_type -> ampgrant.wire.v1.ListMembersResponse
+	33, // 35: ampgrant.rpc.v1.Store.AddMember:output_type -> ampgrant.wire.v1.AddMemberResponse
+	34, // 36: ampgrant.rpc.v1.Store.RemoveMember:output_type -> ampgrant.wire.v1.RemoveMemberResponse
+	35, // 37: ampgrant.rpc.v1.Store.GetClock:output_type -> ampgrant.wire.v1.ClockStatus
+	35, // 38: ampgrant.rpc.v1.Store.CorrectClock:output_type -> ampgrant.wire.v1.ClockStatus
+	36, // 39: ampgrant.rpc.v1.Store.ForgetNode:output_type -> ampgrant.wire.v1.ForgetNodeResponse
+	37, // 40: ampgrant.rpc.v1.Store.WatchPasswords:output_type -> ampgrant.wire.v1.PasswordList
+	38, // 41: ampgrant.rpc.v1.Store.FinalizeUpgrade:output_type -> ampgrant.wire.v1.FinalizeUpgradeResponse
+	39, // 42: ampgrant.rpc.v1.Store.Backup:output_type -> ampgrant.wire.v1.BackupChunk
+	40, // 43: ampgrant.rpc.v1.Store.ReadLog:output_type -> ampgrant.wire.v1.LogBatch
+	22, // [22:44] is the sub-list for method output_type
+	0,  // [0:22] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

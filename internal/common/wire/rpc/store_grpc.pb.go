@@ -20,29 +20,28 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Store_WatchMember_FullMethodName         = "/ampgrant.rpc.v1.Store/WatchMember"
-	Store_ReportNode_FullMethodName          = "/ampgrant.rpc.v1.Store/ReportNode"
-	Store_GetLocalDirectory_FullMethodName   = "/ampgrant.rpc.v1.Store/GetLocalDirectory"
-	Store_ExtendCertificate_FullMethodName   = "/ampgrant.rpc.v1.Store/ExtendCertificate"
-	Store_ServeSite_FullMethodName           = "/ampgrant.rpc.v1.Store/ServeSite"
-	Store_QuerySite_FullMethodName           = "/ampgrant.rpc.v1.Store/QuerySite"
-	Store_ListSites_FullMethodName           = "/ampgrant.rpc.v1.Store/ListSites"
-	Store_WatchDirectory_FullMethodName      = "/ampgrant.rpc.v1.Store/WatchDirectory"
-	Store_Session_FullMethodName             = "/ampgrant.rpc.v1.Store/Session"
-	Store_ReportStrayChargers_FullMethodName = "/ampgrant.rpc.v1.Store/ReportStrayChargers"
-	Store_Write_FullMethodName               = "/ampgrant.rpc.v1.Store/Write"
-	Store_Read_FullMethodName                = "/ampgrant.rpc.v1.Store/Read"
-	Store_RenewTokenLease_FullMethodName     = "/ampgrant.rpc.v1.Store/RenewTokenLease"
-	Store_ListMembers_FullMethodName         = "/ampgrant.rpc.v1.Store/ListMembers"
-	Store_AddMember_FullMethodName           = "/ampgrant.rpc.v1.Store/AddMember"
-	Store_RemoveMember_FullMethodName        = "/ampgrant.rpc.v1.Store/RemoveMember"
-	Store_GetClock_FullMethodName            = "/ampgrant.rpc.v1.Store/GetClock"
-	Store_CorrectClock_FullMethodName        = "/ampgrant.rpc.v1.Store/CorrectClock"
-	Store_ForgetNode_FullMethodName          = "/ampgrant.rpc.v1.Store/ForgetNode"
-	Store_WatchPasswords_FullMethodName      = "/ampgrant.rpc.v1.Store/WatchPasswords"
-	Store_FinalizeUpgrade_FullMethodName     = "/ampgrant.rpc.v1.Store/FinalizeUpgrade"
-	Store_Backup_FullMethodName              = "/ampgrant.rpc.v1.Store/Backup"
-	Store_ReadLog_FullMethodName             = "/ampgrant.rpc.v1.Store/ReadLog"
+	Store_WatchMember_FullMethodName       = "/ampgrant.rpc.v1.Store/WatchMember"
+	Store_ReportNode_FullMethodName        = "/ampgrant.rpc.v1.Store/ReportNode"
+	Store_GetLocalDirectory_FullMethodName = "/ampgrant.rpc.v1.Store/GetLocalDirectory"
+	Store_ExtendCertificate_FullMethodName = "/ampgrant.rpc.v1.Store/ExtendCertificate"
+	Store_ServeSite_FullMethodName         = "/ampgrant.rpc.v1.Store/ServeSite"
+	Store_QuerySite_FullMethodName         = "/ampgrant.rpc.v1.Store/QuerySite"
+	Store_ListSites_FullMethodName         = "/ampgrant.rpc.v1.Store/ListSites"
+	Store_WatchDirectory_FullMethodName    = "/ampgrant.rpc.v1.Store/WatchDirectory"
+	Store_Session_FullMethodName           = "/ampgrant.rpc.v1.Store/Session"
+	Store_Write_FullMethodName             = "/ampgrant.rpc.v1.Store/Write"
+	Store_Read_FullMethodName              = "/ampgrant.rpc.v1.Store/Read"
+	Store_RenewTokenLease_FullMethodName   = "/ampgrant.rpc.v1.Store/RenewTokenLease"
+	Store_ListMembers_FullMethodName       = "/ampgrant.rpc.v1.Store/ListMembers"
+	Store_AddMember_FullMethodName         = "/ampgrant.rpc.v1.Store/AddMember"
+	Store_RemoveMember_FullMethodName      = "/ampgrant.rpc.v1.Store/RemoveMember"
+	Store_GetClock_FullMethodName          = "/ampgrant.rpc.v1.Store/GetClock"
+	Store_CorrectClock_FullMethodName      = "/ampgrant.rpc.v1.Store/CorrectClock"
+	Store_ForgetNode_FullMethodName        = "/ampgrant.rpc.v1.Store/ForgetNode"
+	Store_WatchPasswords_FullMethodName    = "/ampgrant.rpc.v1.Store/WatchPasswords"
+	Store_FinalizeUpgrade_FullMethodName   = "/ampgrant.rpc.v1.Store/FinalizeUpgrade"
+	Store_Backup_FullMethodName            = "/ampgrant.rpc.v1.Store/Backup"
+	Store_ReadLog_FullMethodName           = "/ampgrant.rpc.v1.Store/ReadLog"
 )
 
 // StoreClient is the client API for Store service.
@@ -70,8 +69,6 @@ type StoreClient interface {
 	WatchDirectory(ctx context.Context, in *wire.WatchDirectoryRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.DirectoryUpdate], error)
 	// For controllers and sites.
 	Session(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[wire.SessionRequest, wire.SessionUpdate], error)
-	// For gateways. It returns those of the chargers whose depot may soon be taken over.
-	ReportStrayChargers(ctx context.Context, in *wire.StrayChargers, opts ...grpc.CallOption) (*wire.StrayChargers, error)
 	// The rest are for api nodes.
 	Write(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[wire.WriteRequests, wire.WriteReplies], error)
 	Read(ctx context.Context, in *wire.Read, opts ...grpc.CallOption) (*wire.ReadResult, error)
@@ -213,16 +210,6 @@ func (c *storeClient) Session(ctx context.Context, opts ...grpc.CallOption) (grp
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Store_SessionClient = grpc.BidiStreamingClient[wire.SessionRequest, wire.SessionUpdate]
-
-func (c *storeClient) ReportStrayChargers(ctx context.Context, in *wire.StrayChargers, opts ...grpc.CallOption) (*wire.StrayChargers, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(wire.StrayChargers)
-	err := c.cc.Invoke(ctx, Store_ReportStrayChargers_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
 
 func (c *storeClient) Write(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[wire.WriteRequests, wire.WriteReplies], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -400,8 +387,6 @@ type StoreServer interface {
 	WatchDirectory(*wire.WatchDirectoryRequest, grpc.ServerStreamingServer[wire.DirectoryUpdate]) error
 	// For controllers and sites.
 	Session(grpc.BidiStreamingServer[wire.SessionRequest, wire.SessionUpdate]) error
-	// For gateways. It returns those of the chargers whose depot may soon be taken over.
-	ReportStrayChargers(context.Context, *wire.StrayChargers) (*wire.StrayChargers, error)
 	// The rest are for api nodes.
 	Write(grpc.BidiStreamingServer[wire.WriteRequests, wire.WriteReplies]) error
 	Read(context.Context, *wire.Read) (*wire.ReadResult, error)
@@ -453,9 +438,6 @@ func (UnimplementedStoreServer) WatchDirectory(*wire.WatchDirectoryRequest, grpc
 }
 func (UnimplementedStoreServer) Session(grpc.BidiStreamingServer[wire.SessionRequest, wire.SessionUpdate]) error {
 	return status.Error(codes.Unimplemented, "method Session not implemented")
-}
-func (UnimplementedStoreServer) ReportStrayChargers(context.Context, *wire.StrayChargers) (*wire.StrayChargers, error) {
-	return nil, status.Error(codes.Unimplemented, "method ReportStrayChargers not implemented")
 }
 func (UnimplementedStoreServer) Write(grpc.BidiStreamingServer[wire.WriteRequests, wire.WriteReplies]) error {
 	return status.Error(codes.Unimplemented, "method Write not implemented")
@@ -631,24 +613,6 @@ func _Store_Session_Handler(srv interface{}, stream grpc.ServerStream) error {
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Store_SessionServer = grpc.BidiStreamingServer[wire.SessionRequest, wire.SessionUpdate]
-
-func _Store_ReportStrayChargers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(wire.StrayChargers)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(StoreServer).ReportStrayChargers(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Store_ReportStrayChargers_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(StoreServer).ReportStrayChargers(ctx, req.(*wire.StrayChargers))
-	}
-	return interceptor(ctx, in, info, handler)
-}
 
 func _Store_Write_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(StoreServer).Write(&grpc.GenericServerStream[wire.WriteRequests, wire.WriteReplies]{ServerStream: stream})
@@ -881,10 +845,6 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListSites",
 			Handler:    _Store_ListSites_Handler,
-		},
-		{
-			MethodName: "ReportStrayChargers",
-			Handler:    _Store_ReportStrayChargers_Handler,
 		},
 		{
 			MethodName: "Read",

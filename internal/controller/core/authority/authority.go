@@ -58,8 +58,6 @@ type Authority struct {
 	writer   writer
 	// site is nil unless the owner is a site node.
 	site *siteState
-	// isTakeover is as in a wire.Assignment.
-	isTakeover bool
 }
 
 // Epoch describes the start of an epoch or an edit within one.
@@ -104,7 +102,6 @@ func newAuthority(config Config, now unit.Instant, start Epoch) *Authority {
 		readings:       readingState{end: unit.DistantPast},
 		writer:         newWriter(count),
 		site:           newSiteState(start),
-		isTakeover:     assignment.IsTakeover,
 	}
 	for index := range a.chargers {
 		c, config := &a.chargers[index], &a.layout.Chargers[index]

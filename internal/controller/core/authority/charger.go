@@ -47,8 +47,6 @@ type Charger struct {
 	increaseWriteNumber uint64
 	// hasUnknownSteps is as in the latest committed record, or set if that is delegated.
 	hasUnknownSteps bool
-	// isHeldForSite is set in a takeover, until a charger with a delegated record has answered its fence (D7).
-	isHeldForSite bool
 	ocppState
 	// hold is the longest time for which one lease keeps current reserved.
 	hold     time.Duration
@@ -74,10 +72,6 @@ func (c *Charger) inheritRecord(now unit.Instant, stored *wire.ChargerRecord, ha
 	inherited := ledger.Reservation{Profile: r.ceiling, IsStoredCeiling: true, IsEstimate: r.isEstimate || r.IsResponsive && isLeased}
 	inherited.MayBeFromRestore = r.isEstimate && wire.IsRecoveredRevision(uint64(c.authority.epoch))
 	inherited.HeldUntil = min(inherited.HeldUntil, now.Add(c.hold))
-	if stored.IsDelegated && c.authority.isTakeover {
-		inherited.Profile = c.holdForSite(r.ceiling.LimitAmps)
-		r.ceiling.LimitAmps = inherited.LimitAmps
-	}
 	// The predecessor's clock is unknown, so the steps of scheduled caps release nothing. But its
 	// readings were saved before this epoch began.
 	if hasShare(&r.ceiling) {

@@ -83,7 +83,7 @@ func (c *Charger) copyKnowledge(now unit.Instant, old *Charger) {
 	}
 	c.epoch, c.sequence, c.isFenced, c.goal = old.epoch, old.sequence, old.isFenced, old.goal
 	c.binding.deviceID, c.lacksClock, c.showsDraw, c.held = old.binding.deviceID, old.lacksClock, old.showsDraw, old.held
-	c.contradictsStop, c.isHeldForSite = old.contradictsStop, old.isHeldForSite
+	c.contradictsStop = old.contradictsStop
 	c.copyFallback(old)
 	if old.share != shareUnknown {
 		c.recordKnownShare()

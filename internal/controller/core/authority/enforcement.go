@@ -56,10 +56,7 @@ func (a *Authority) inheritBounds(update *wire.DepotUpdate) {
 	a.caps.isPending = make([]bool, a.layout.GetCounterCount())
 	ceilings := a.decodeSumCeilings(stored)
 	if len(stored) == 0 || update.Assignment.AreSumCeilingsOutdated {
-		// In a takeover, no lease is extended until cuts have made room beside the chargers that do not answer (D7).
-		if !a.isTakeover {
-			a.presumeSums(ceilings)
-		}
+		a.presumeSums(ceilings)
 		ceilings, stepFree = a.decodeSumCeilings(nil), nil
 	}
 	a.writer.writtenSums, a.writer.committedSums, a.writer.usableSums = ceilings, ceilings, slices.Clone(ceilings)

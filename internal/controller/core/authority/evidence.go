@@ -35,7 +35,7 @@ func (c *Charger) AcceptEpoch(epoch unit.Epoch, sequence unit.Sequence) bool {
 // AcceptFence replaces the inherited ceiling with the report of a charger that
 // accepts no earlier grant any more (S8). It returns the limit that now counts.
 func (c *Charger) AcceptFence(now unit.Instant, report Report) Report {
-	c.isFenced, c.isHeldForSite = true, false
+	c.isFenced = true
 	if report.LimitAmps <= report.FallbackAmps {
 		c.recordKnownShare()
 	}

@@ -100,7 +100,7 @@ func (c *Charger) followReleasedSteps() {
 
 // isBelowOfflineLimit reports whether S19 applies. A site grants only the configured fallbacks, but may inherit higher ones.
 func (c *Charger) isBelowOfflineLimit() bool {
-	return c.config.HasDynamicFallback || c.authority.HasOpenDelegation() && c.authority.layout.OfflineLimits != nil
+	return c.config.HasDynamicFallback || c.authority.site != nil && c.authority.layout.OfflineLimits != nil
 }
 
 // keepsWholeLimit is true for an uncontrolled charger below an offline limit. It counts at its hardware

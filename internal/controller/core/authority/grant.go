@@ -168,8 +168,6 @@ func (c *Charger) checkGrant(grant *ledger.Profile, anchoredAt unit.Instant) {
 	switch {
 	case !c.isFenced:
 		c.fail("grant before the fence (S8)")
-	case c.authority.isTakeover && c.config.OCPP != nil:
-		c.fail("grant to an OCPP charger in a takeover (D6)")
 	case !c.binding.isStored:
 		c.fail("grant before the binding is stored (S12)")
 	case c.AwaitsDelegation():

@@ -34,8 +34,7 @@ func (c *Charger) clampUnleased(amps unit.Amps) unit.Amps {
 	}
 	// An inherited ceiling may never have been granted, so only a fallback that the charger has reported needs no headroom.
 	_, keptAmps := c.account.GetStanding(unit.DistantPast)
-	// A site may have given even that to others, after a step (D7).
-	if c.config.OCPP != nil && c.account.IsEstimate() || c.authority.isTakeover && c.account.HasInheritedCurrent() {
+	if c.config.OCPP != nil && c.account.IsEstimate() {
 		keptAmps = 0
 	}
 	if amps <= keptAmps {

@@ -8,7 +8,7 @@ import (
 
 // capabilities has what a charger is known to follow. The zero value assumes the worst.
 type capabilities struct {
-	followsRequiresIdle, followsForbidsIncrease, reportsStops, allowsTakeover bool
+	followsRequiresIdle, followsForbidsIncrease, reportsStops bool
 }
 
 // DeclareCapabilities replaces the capabilities of a native charger with those of its latest Hello.
@@ -17,11 +17,5 @@ func (p *Progress) DeclareCapabilities(declared []chargerpb.Capability) {
 		followsRequiresIdle:    slices.Contains(declared, chargerpb.Capability_CAPABILITY_REQUIRES_IDLE),
 		followsForbidsIncrease: slices.Contains(declared, chargerpb.Capability_CAPABILITY_FORBIDS_INCREASE),
 		reportsStops:           slices.Contains(declared, chargerpb.Capability_CAPABILITY_STOPPED_AT),
-		allowsTakeover:         slices.Contains(declared, chargerpb.Capability_CAPABILITY_TAKEOVER),
 	}
-}
-
-// AllowsTakeover reports whether the latest Hello has declared that capability.
-func (p *Progress) AllowsTakeover() bool {
-	return p.allowsTakeover
 }

@@ -23,7 +23,6 @@ type native struct {
 	// fenceAnchor is that of the answer to the fence.
 	fenceAnchor    anchor
 	inheritedSteps inheritedSteps
-	siteLease      siteLease
 	// hasUnlistedSteps is set if that answer did not show the predecessor's steps.
 	hasUnlistedSteps bool
 	// isFenceExpected is set while the charger counts in firstRenewals.unfencedCount.
@@ -60,7 +59,7 @@ func newNative(progress Progress, now unit.Instant) *native {
 
 // HandleStatus implements Machine.
 func (n *native) HandleStatus(now unit.Instant, route Route, status *chargerpb.Status) (observation Observation) {
-	if n.speaksOtherProtocol = status.Ocpp != nil; n.speaksOtherProtocol || n.ignoresStatus(status) {
+	if n.speaksOtherProtocol = status.Ocpp != nil; n.speaksOtherProtocol {
 		return observation
 	}
 	wasFenced, previousAmps := n.Authority.IsFenced(), n.Authority.GetAccount().GetStandingLimit()
@@ -114,10 +113,8 @@ func (n *native) readLimits(now unit.Instant, route Route, status *chargerpb.Sta
 
 	hasOwnEpoch := unit.Epoch(status.Epoch) == a.GetEpoch()
 	switch isFenced := a.IsFenced(); {
-	case !isFenced && hasOwnEpoch && a.IsFenceStored(unit.Epoch(status.TakeoverEpoch)):
-		if n.acceptFence(now); a.IsInTakeover() {
-			n.recordSiteLease(status)
-		}
+	case !isFenced && hasOwnEpoch:
+		n.acceptFence(now)
 		n.inheritedSteps, n.hasUnlistedSteps = readInheritedSteps(a, status), status.SupportsSteps && !status.ListsSteps
 		a.RecordReportedShare(readShare(status))
 	case !isFenced:
@@ -125,9 +122,7 @@ func (n *native) readLimits(now unit.Instant, route Route, status *chargerpb.Sta
 		return needsService || n.isResendDue
 	case hasRebooted:
 		n.inheritedSteps, n.hasUnlistedSteps = nil, false // Its fallback is at most the lowest of them.
-		if n.adoptReport(a.AcceptReboot(now, n.Reported)); n.siteLease.steps != nil {
-			n.recordSiteLease(status)
-		}
+		n.adoptReport(a.AcceptReboot(now, n.Reported))
 		n.needsGrant = true
 	case hasOwnEpoch && n.awaitsShare() && received.getTimeSince(n.fenceAnchor) > meter.Hold:
 		n.adoptReport(a.AcceptShare(now, n.Reported))
@@ -189,7 +184,6 @@ func (n *native) acceptAcknowledgement(now unit.Instant, sequence unit.Sequence,
 		}
 		a.Acknowledge(now, sequence)
 		n.confirmFirstStep()
-		n.releaseSiteLease()
 		if sequence == n.lease.sequence && n.hasWithheldIncrease(limitAmps) {
 			n.GrantedAmps, n.needsGrant, n.IsIncreaseWithheld = limitAmps, true, true
 		}
@@ -245,7 +239,7 @@ func (n *native) Advance(now unit.Instant) (needsService bool) {
 	if now >= n.lease.renewAt && n.canRenew(now) {
 		n.needsGrant, needsService = true, true
 	}
-	return n.advance(now) || needsService || n.hasTruncatedLease() || n.lease.isHeldBack || n.isBoundBySiteLease() || now >= min(n.getMeteredRenewalTime(), n.getRetimingTime())
+	return n.advance(now) || needsService || n.hasTruncatedLease() || n.lease.isHeldBack || now >= min(n.getMeteredRenewalTime(), n.getRetimingTime())
 }
 
 func (n *native) getProbeTime() unit.Instant {
@@ -265,7 +259,7 @@ func (n *native) updateDeadline() {
 	if n.IsConnected {
 		n.Deadline = min(n.Deadline, n.getProbeTime(), n.lease.renewAt, n.getMeteredRenewalTime(), n.getRetimingTime())
 	}
-	if n.hasTruncatedLease() || (n.lease.isHeldBack || n.isBoundBySiteLease() || n.needsLinkProbe()) && n.IsConnected {
+	if n.hasTruncatedLease() || (n.lease.isHeldBack || n.needsLinkProbe()) && n.IsConnected {
 		n.Deadline = unit.DistantPast
 	}
 }

@@ -70,14 +70,6 @@ func (n *native) Serve(now unit.Instant, limitAmps unit.Amps) {
 // serveGrant sends a new grant or repeats the latest one, if either is due.
 func (n *native) serveGrant(now unit.Instant, allowedAmps unit.Amps) {
 	limitAmps, hasAnchor := n.chooseLimit(now, allowedAmps)
-	if n.isBoundBySiteLease() {
-		terms := n.offerTerms(now, limitAmps, n.anchors.newest)
-		if n.awaitsTakeoverAnswers(now, &terms) {
-			n.serveFence(now)
-			return
-		}
-		n.needsGrant = n.needsGrant || n.Authority.MayOutlastSiteLease(&terms)
-	}
 	if n.needsRenewalFirst(now, limitAmps) && n.sendGrant(now, n.GrantedAmps, wire.Lane_LANE_CUT) {
 		n.lease.isHeldBack = true
 		return
@@ -244,7 +236,7 @@ func (n *native) serveFence(now unit.Instant) {
 	case isSent && (n.isResendDue || lane > n.lane):
 		n.repeat(now, lane)
 	case n.isResendDue:
-		n.send(now, lane, &chargerpb.Downlink{Fence: &chargerpb.Fence{Epoch: epoch, IsTakeover: n.Authority.IsInTakeover()}})
+		n.send(now, lane, &chargerpb.Downlink{Fence: &chargerpb.Fence{Epoch: epoch}})
 	}
 }
 
@@ -299,7 +291,6 @@ func (n *native) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane
 	reservation.Steps = n.timeSteps(grant, &terms, stepAnchor)
 	epoch, sequence := a.Issue(now, reservation, from.receivedAt)
 	grant.Epoch, grant.Sequence = uint64(epoch), uint64(sequence)
-	n.limitToSiteLease(grant, &terms)
 	if !grant.RequiresIdle {
 		if n.awaitsIdleGrant && n.discardsIdleGrants() {
 			// The awaited grant will never be answered, so the wait starts again with this one.

@@ -27,7 +27,7 @@ const (
 func (r *Reconciler) applyAssignment(now unit.Instant, update *wire.DepotUpdate, wide *policy.WideRules) {
 	assignment, previous := update.Assignment, r.layoutState
 	depot := layout.New(assignment.Depot, assignment.Draining)
-	if assignment.IsDelegated || assignment.IsTakeover {
+	if assignment.IsDelegated {
 		useConfiguredFallbacks(depot)
 	}
 	count := len(depot.Chargers)

@@ -14,9 +14,6 @@ import (
 // ErrUnknownCharger is an error of Attach, beside those of authority.Bind.
 var ErrUnknownCharger = errors.New("the charger id is not in the depot's topology")
 
-// ErrSiteOnly is the error of HandleHello.
-var ErrSiteOnly = errors.New("only the depot's site node may serve this charger, since it uses OCPP or does not declare CAPABILITY_TAKEOVER")
-
 // Handle refers to a charger for the whole epoch. Events are ignored once an edit has
 // removed the charger or retired its device.
 type Handle int
@@ -78,17 +75,11 @@ func (r *Reconciler) endPlanning(now unit.Instant) {
 	}
 }
 
-// HandleHello follows the Attach of a connection, with the capabilities that its firmware has declared. After an error the caller refuses the connection (D6).
-func (r *Reconciler) HandleHello(handle Handle, capabilities []chargerpb.Capability) error {
-	index := r.handles[handle]
-	progress := r.chargers[index].progress
-	if r.layout.Chargers[index].OCPP == nil {
-		progress.DeclareCapabilities(capabilities)
+// HandleHello follows the Attach of a connection, with the capabilities that its firmware has declared.
+func (r *Reconciler) HandleHello(handle Handle, capabilities []chargerpb.Capability) {
+	if index := r.handles[handle]; r.layout.Chargers[index].OCPP == nil {
+		r.chargers[index].progress.DeclareCapabilities(capabilities)
 	}
-	if r.authority.IsTakeover() && !progress.AllowsTakeover() {
-		return ErrSiteOnly
-	}
-	return nil
 }
 
 // GetChargerID returns the id of a charger whose handle is valid.

@@ -146,7 +146,7 @@ func (f *fixture) sendHello(d *device) {
 	if d.lacksSteps || d.ignoresForbidsIncrease || d.declaresNothing {
 		hello.Capabilities = nil
 	}
-	require.NoError(f.t, f.owner.HandleHello(d.handle, hello.Capabilities))
+	f.owner.HandleHello(d.handle, hello.Capabilities)
 }
 
 func (f *fixture) setDemand(id string, maxAmps int32) {

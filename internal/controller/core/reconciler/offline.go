@@ -34,9 +34,9 @@ type offlineShares struct {
 	room      layout.Counters
 }
 
-// newOfflineShares returns nil for a depot without an offline limit, at a site, and in a takeover.
+// newOfflineShares returns nil for a depot without an offline limit, and at a site.
 func (r *Reconciler) newOfflineShares(previous *offlineShares) *offlineShares {
-	if r.layout.OfflineLimits == nil || r.authority.HasOpenDelegation() {
+	if r.layout.OfflineLimits == nil || r.authority.IsSite() {
 		return nil
 	}
 	count := len(r.layout.Chargers)

@@ -197,9 +197,7 @@ func (r *Reconciler) HandleUpdate(now unit.Instant, update *wire.DepotUpdate, wi
 		return
 	}
 	defer r.recoverFailure()
-	if !r.keepsOfflineCaps(update) {
-		r.restoreStoredRules()
-	}
+	r.restoreStoredRules()
 	r.checkBeforeUpdate(now, update, wide)
 	r.handleClockReading(update.Clock)
 	if update.Assignment != nil {

@@ -34,7 +34,6 @@ func (r *Reconciler) step(now unit.Instant) (output Output) {
 	r.shared.Deliveries = r.shared.Deliveries[:0]
 
 	r.advanceSite(now)
-	r.capTakeover()
 	r.watchPassedStarts()
 	hasNewHorizons := r.advanceReadings(now)
 	output.ExpiryCount = r.observeExposures(now)

@@ -91,12 +91,6 @@ func (r *Reconciler) reportBudgets(now unit.Instant, hasRisen bool) {
 			latest.Usages = append(latest.Usages, usage)
 		}
 	}
-	if r.withholdsBudgetReport(latest) {
-		if !r.readings.IsEmpty() { // The base load may have risen since the last report.
-			r.setBudgetReport(withdrawalReport)
-		}
-		return
-	}
 	if t.reportedJumpSum = r.clock.GetJumpSum(); r.authority.TakeVoidedBounds() || hasJumped {
 		r.recordExceededTotals(latest)
 	}

@@ -6,7 +6,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
-// Until a site has stopped (D8), any other owner of its depot counts all that the site may grant (D7). So each of its instants is confirmed
+// A site's depot gets no other owner until the site has stopped (D8). So each of its instants is confirmed
 // in the sense of S6, while the store's clock is extrapolated from the latest confirmation by the store.
 
 // ConfirmLocally confirms every instant up to and including now (D6). The clock must be known.

@@ -64,8 +64,6 @@ type connection struct {
 	// reachability has been the state of the charger's owner since reachabilitySince.
 	reachability      reachability
 	reachabilitySince moment
-	// awaitedAt is when KeepStrayChargers last named the charger.
-	awaitedAt time.Duration
 }
 
 // Connect adds a connection whose certificate names chargerID and deviceID.

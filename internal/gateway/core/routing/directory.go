@@ -10,8 +10,8 @@ import (
 // the directory only tells which claims the gateway ought to have.
 type directory struct {
 	// depots is nil until the first SetDirectory.
-	depots                 map[string]*wire.DepotEntry
-	isFresh, hasSiteOutage bool
+	depots  map[string]*wire.DepotEntry
+	isFresh bool
 	// liveControllers send requests to the store's leader. drainingControllers are
 	// stopping, or reach no gateway.
 	liveControllers, drainingControllers []string
@@ -57,7 +57,6 @@ func (r *Router) SetDirectory(message *wire.Directory) {
 	for _, depot := range message.Depots {
 		r.directory.depots[depot.Id] = depot
 	}
-	r.directory.hasSiteOutage = slices.ContainsFunc(message.Depots, func(depot *wire.DepotEntry) bool { return depot.Outage != nil })
 	r.directory.drainingControllers = nil
 	for _, controller := range message.Controllers {
 		if controller.Draining {

@@ -76,10 +76,6 @@ type Router struct {
 	// which take a charger to another depot and back sends no new claim, so its old one must apply again.
 	outrankedClaims map[string][]*listing
 
-	isOfSite bool
-	// strayChargerIDs is the next result of TakeStrayChargers.
-	strayChargerIDs map[string]bool
-
 	isolation isolation
 	// trialIntervals has, by device id, the least time for which a charger is kept once it has
 	// returned from a trial. It is emptied when the store is reached.
@@ -128,7 +124,6 @@ type Counters struct {
 // New returns a Router without connections, streams or directory, at time 0.
 func New() *Router {
 	return &Router{
-		strayChargerIDs:      make(map[string]bool),
 		trialIntervals:       make(map[string]time.Duration),
 		claimsByDepot:        make(map[string]*listing),
 		claimsByCharger:      make(map[string]*listing),

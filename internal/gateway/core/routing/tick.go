@@ -100,7 +100,6 @@ func (r *Router) checkConnection(c *connection, current reachability) {
 	if c.reachability != current {
 		c.reachability, c.reachabilitySince = current, r.getMoment()
 	}
-	isKeptStray := (current == ownerSite || current == ownerAbsentOrSite) && r.recordStray(c)
 	switch {
 	case !c.hasHello && r.now-c.lastReceivedAt >= HelloTimeout:
 		r.Close(c.id, ReasonHelloTimeout, fmt.Sprintf("no hello within %v", HelloTimeout))
@@ -110,9 +109,7 @@ func (r *Router) checkConnection(c *connection, current reachability) {
 		r.Close(c.id, ReasonOwnerUnreachable, "this gateway cannot reach the depot's controller")
 	case current == ownerUnknown && r.hasShedTimeoutExpired(c) && r.isTrialDue(c):
 		r.startTrial(c)
-	case r.isTakenFromSite(c):
-		r.Close(c.id, ReasonSiteOwned, fmt.Sprintf("a central controller has taken charger_id %q over from this site node; connect to a central gateway", c.chargerID))
-	case c.hasHello && !isKeptStray && (current == ownerSite || current == ownerAbsentOrSite && r.now-c.reachabilitySince.time >= UnclaimedTimeout):
+	case c.hasHello && (current == ownerSite || current == ownerAbsentOrSite && r.now-c.reachabilitySince.time >= UnclaimedTimeout):
 		r.Close(c.id, ReasonSiteOwned, fmt.Sprintf("no controller here has charger_id %q; connect to the site node of its depot, or from that to a central gateway", c.chargerID))
 	case current == ownerUndefined && r.now-c.reachabilitySince.time >= UnclaimedTimeout:
 		r.Close(c.id, ReasonUnknownCharger, fmt.Sprintf("charger_id %q is in no depot", c.chargerID))

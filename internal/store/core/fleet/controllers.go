@@ -111,7 +111,7 @@ func (f *Fleet) NewAssignmentPlan() *AssignmentPlan {
 	}
 	for _, depot := range f.SortedDepots {
 		switch index := slices.Index(eligible, depot.Owner); {
-		case depot.IsReservedForSite():
+		case depot.Delegation != nil:
 			plan.Owners[depot] = depot.Owner
 		case index >= 0:
 			plan.assignDepot(depot, plan.Loads[index])

@@ -8,8 +8,8 @@ import (
 
 func (s *State) applyDepotWrite(write *wire.DepotWrite) {
 	target := s.fleet.Depots[write.DepotId]
-	if write.EndsEpoch && target != nil && target.Delegation != nil && write.Epoch == target.Delegation.Epoch {
-		s.applySiteClosure(target)
+	if write.EndsEpoch && target != nil && target.Delegation != nil {
+		s.applySiteClosure(target, write)
 		return
 	}
 	if write.EndsEpoch && target != nil && target.Owner != nil && write.Epoch == target.Epoch {

@@ -7,7 +7,7 @@ import (
 // DelegatedDepot is a depot with an open delegation.
 type DelegatedDepot struct {
 	ID string
-	// Owner is the zero value while the delegation awaits its closure, and in a takeover.
+	// Owner is the zero value while the delegation awaits its closure.
 	Owner      ControllerID
 	Delegation *wire.Delegation
 }
@@ -19,7 +19,7 @@ func (s *State) ListDelegatedDepots() (depots []DelegatedDepot) {
 			continue
 		}
 		listed := DelegatedDepot{ID: d.ID, Delegation: d.Delegation}
-		if d.Owner.IsSite() {
+		if d.Owner != nil {
 			listed.Owner = d.Owner.ID
 		}
 		depots = append(depots, listed)
@@ -27,15 +27,11 @@ func (s *State) ListDelegatedDepots() (depots []DelegatedDepot) {
 	return depots
 }
 
-// applySiteContacts takes no revision for an outage, since no grant depends on that.
+// applySiteContacts takes no revision, since no grant depends on an outage.
 func (s *State) applySiteContacts(contacts []*wire.SiteContact) {
 	for _, contact := range contacts {
 		target := s.fleet.Depots[contact.DepotId]
-		if target == nil || !target.IsReservedForSite() || target.Delegation.Epoch != contact.Epoch {
-			continue
-		}
-		if contact.StartsTakeover {
-			s.startTakeover(target)
+		if target == nil || target.Delegation == nil || target.Delegation.Epoch != contact.Epoch {
 			continue
 		}
 		if outage := contact.Outage; outage != nil {

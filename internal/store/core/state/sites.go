@@ -12,7 +12,7 @@ import (
 )
 
 // A site node is a controller for one depot, which goes on granting without the store. So its epoch comes with a
-// delegation, during which the depot gets no other site, and a central owner only by takeover.go. Neither silence nor the end of that epoch closes it:
+// delegation, during which the depot gets no other owner. Neither silence nor the end of that epoch closes it:
 // only the site's own write, one by a later process with its lock, or an admin (D1, D8).
 
 const actionCloseSite = "close_site"
@@ -62,16 +62,13 @@ func (s *State) applySiteCommand(command *wire.ControllerCommand) (isOfSite bool
 	return true
 }
 
-// admitOwner begins each epoch. It returns nil instead of owner while a delegation excludes it, and otherwise opens one for a site.
+// admitOwner begins each epoch. It returns nil instead of owner while a delegation is open, and otherwise opens one for a site.
 func (s *State) admitOwner(target *fleet.Depot, owner *fleet.Controller) *fleet.Controller {
-	if target.IsTakenOver() && !owner.IsSite() {
-		return owner
-	}
 	if target.Delegation != nil {
 		return nil
 	}
 	if owner.IsSite() {
-		target.Delegation = &wire.Delegation{Epoch: s.revision, LockId: owner.Site.LockId, AllowsTakeover: owner.Site.AllowsTakeover}
+		target.Delegation = &wire.Delegation{Epoch: s.revision, LockId: owner.Site.LockId}
 	}
 	return owner
 }
@@ -109,8 +106,11 @@ func (s *State) unregisterSites(depotID string, kept *fleet.Controller) {
 	s.effects.DirectoryChanged = true
 }
 
-// applySiteClosure takes a write that ends the epoch of an open delegation.
-func (s *State) applySiteClosure(target *fleet.Depot) {
+// applySiteClosure takes a write that ends the epoch of a delegated depot.
+func (s *State) applySiteClosure(target *fleet.Depot, write *wire.DepotWrite) {
+	if write.Epoch != target.Delegation.Epoch {
+		return
+	}
 	var closer *fleet.Controller
 	for _, site := range s.listSites(target.ID) {
 		if lockID := target.Delegation.LockId; len(lockID) == 0 || bytes.Equal(lockID, site.Site.LockId) {
