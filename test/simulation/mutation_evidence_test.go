@@ -32,6 +32,7 @@ var evidenceMutations = []directedMutation{
 	}}},
 	{selectRegression("samples of 0 A during refusals"), mutation{"admission samples of 0 A under an unknown limit count as unusable", []edit{
 		{"internal/gateway/core/ocpp/metering/meter.go", "isLimitUnknown && amps == 0", "isLimitUnknown && false"},
+		{"internal/gateway/core/ocpp/metering/measurement.go", "isDoubtful && current.dependsOnPowerUnit:", "isDoubtful:"},
 	}}},
 	{selectEvidence("cut during a slow commit"), mutation{"history judges a change from its arrival", []edit{
 		{ownerChangesFile, "date != 0 && age > 0 {", "date != 0 && age > 0 && false {"},

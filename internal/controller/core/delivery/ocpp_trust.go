@@ -319,7 +319,7 @@ func (o *ocpp) contradictsLimit() bool {
 
 func (o *ocpp) measuresNothing() bool {
 	amps := o.status.Ocpp.MeasuredAmps
-	return amps != nil && *amps == 0
+	return amps != nil && *amps == 0 && !o.status.Ocpp.IsMeasurementLowerBound
 }
 
 // updateContradictedStop keeps a contradiction of an accepted 0 A until there is evidence of a stop. A new connection

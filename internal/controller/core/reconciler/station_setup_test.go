@@ -50,11 +50,13 @@ func TestAcceptedStopEndsNoDrainWhileTheChargerContradictsIt(t *testing.T) {
 	for name, test := range map[string]struct {
 		measuredAmps                        *int32
 		showsMaximum, isCharging, isDrained bool
+		isLowerBound                        bool
 	}{
 		"ignored limit":        {showsMaximum: true, isCharging: true},
 		"only a wrong reading": {showsMaximum: true, isDrained: true},
 		"only a wrong state":   {isCharging: true, isDrained: true},
 		"sample of 0 A":        {showsMaximum: true, isCharging: true, measuredAmps: new(int32(0)), isDrained: true},
+		"lower bound of 0 A":   {showsMaximum: true, isCharging: true, measuredAmps: new(int32(0)), isLowerBound: true},
 	} {
 		for _, trust := range []topology.Trust{topology.TrustLeased, topology.TrustUncontrolled} {
 			t.Run(name+", "+string(trust), func(t *testing.T) {
@@ -65,6 +67,7 @@ func TestAcceptedStopEndsNoDrainWhileTheChargerContradictsIt(t *testing.T) {
 					// A gateway reports an acceptance before it has a reading under that grant.
 					status.Ocpp.IsReadingCurrent, acceptedSequence = status.Sequence == acceptedSequence, status.Sequence
 					status.Ocpp.IsCharging, status.Ocpp.MeasuredAmps, status.Ocpp.MeasuredAt = isCharging, test.measuredAmps, status.Clock
+					status.Ocpp.IsMeasurementLowerBound = test.isLowerBound
 					if status.Ocpp.ScheduledAmps = &status.LimitAmps; test.showsMaximum {
 						status.Ocpp.ScheduledAmps = new(int32(64))
 					}

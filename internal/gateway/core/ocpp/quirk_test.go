@@ -185,7 +185,8 @@ func TestSamplesThatShowNoCurrentWhileChargingAreNamed(t *testing.T) {
 			}
 			warning := strings.Join(h.status.Ocpp.Warnings, "")
 			require.Equal(t, test.isNamed, strings.Contains(warning, "without the unit kW"), test)
-			require.Equal(t, test.isNamed, h.status.Ocpp.MeasuredAmps == nil, test)
+			require.Equal(t, test.isNamed && test.values[0] != "0", h.status.Ocpp.MeasuredAmps == nil, test)
+			require.True(t, !test.isNamed || h.status.Ocpp.IsMeasurementLowerBound, test)
 		}
 	}
 }

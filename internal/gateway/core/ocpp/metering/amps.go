@@ -15,6 +15,8 @@ type phaseAmps struct {
 	// isLowerBound is set if the current may be higher.
 	isLowerBound bool
 	isKnown      bool
+	// dependsOnPowerUnit is set if it is derived from a power other than 0.
+	dependsOnPowerUnit bool
 	// problem says why an overdraw may go unnoticed, or is empty.
 	problem string
 }
@@ -48,6 +50,7 @@ func (l *locationValues) getAmps(encoding *chargerpb.OcppEncoding) (result phase
 			result.amps = [topology.PhaseCount]float64(l.amps.values[:noPhase])
 		}
 		result.amps[0] = max(result.amps[0], watts*1000/float64(encoding.MilliwattsPerAmp))
+		result.dependsOnPowerUnit = watts > 0
 	case encoding.MilliwattsPerAmp != 0 && l.amps != phaseValues{}:
 		// A DC charger's Current.Import is its output current.
 		return phaseAmps{problem: missingPowerProblem}
@@ -85,7 +88,7 @@ func (l *locationValues) estimateAmps(encoding *chargerpb.OcppEncoding) phaseAmp
 	if encoding.Voltage > 0 && (!isSinglePhase || result.amps[0] == 0) {
 		fromPower := l.watts.divideAmongPhases(encoding.PhaseCount, highestVoltageFactor*float64(encoding.Voltage))
 		if slices.Max(fromPower[:]) > result.amps[0] {
-			result.amps, result.isLowerBound = fromPower, true
+			result.amps, result.isLowerBound, result.dependsOnPowerUnit = fromPower, true, true
 		}
 	}
 	result.amps[0] = max(result.amps[0], l.overdrawAmps)

@@ -36,15 +36,17 @@ func (s *Station) FillMeasurement(now time.Time, extension *chargerpb.OcppStatus
 		if id > 0 && (sendsOnlyEnergy || s.getUnsampledDuration(now, id) > sampleTimeout) {
 			problem = cmp.Or(problem, "neither Current.Import nor Power.Active.Import arrives while it charges")
 		}
-		switch {
-		case !current.isKnown:
-		case m.zeroSampleCount >= minReportsWithoutLoad && !m.hasShownCurrent:
+		isDoubtful := current.isKnown && m.zeroSampleCount >= minReportsWithoutLoad && !m.hasShownCurrent
+		if isDoubtful {
 			problem = cmp.Or(problem, "they amount to less than 1 A while it reports Charging, as kilowatts do without the unit kW")
 			extension.IsMeasurementLowerBound = true
+		}
+		switch {
+		case !current.isKnown, isDoubtful && current.dependsOnPowerUnit:
 		case m.load.sampledAt.Before(newest) && slices.Max(current.amps[:]) < 1 && s.hasLoadedOutlet(s.source.GetEncoding()):
 			// It adds nothing, and would date the sum.
 			extension.IsMeasurementLowerBound = extension.IsMeasurementLowerBound || s.outlets[id].connector.IsCharging()
-		case newest.Sub(m.load.sampledAt) > maxOutletLag:
+		case m.isExpired || newest.Sub(m.load.sampledAt) > maxOutletLag:
 			extension.IsMeasurementLowerBound = true
 		default:
 			for phase := range sums {

@@ -42,6 +42,9 @@ type meter struct {
 	concurrentAmps [][topology.PhaseCount]float64
 	// hasPaused is set if the outlet has stopped or resumed charging since that time.
 	hasPaused bool
+	// expiresAt is zero unless later samples of other outlets show an overdraw. From then on isExpired leaves load out of the sum.
+	expiresAt time.Time
+	isExpired bool
 	// zeroSampleCount counts the samples below 1 A while the charger reported Charging under a limit
 	// above 0 A. hasShownCurrent is set by any higher sample of this session.
 	zeroSampleCount int
@@ -106,7 +109,8 @@ func (s *Station) applyMeterValues(now time.Time, o *outlet, values *Values) {
 			s.hasInstantaneousSamples, s.areSamplesExact = true, !current.isLowerBound
 		}
 		s.updateConcurrentAmps(o)
-		m.hasPaused = false
+		m.hasPaused, m.expiresAt, m.isExpired = false, time.Time{}, false
+		s.scheduleExpiries(now)
 	}
 	switch current := m.load.getAmps(s.source.GetEncoding()); {
 	case slices.Max(current.amps[:]) >= 1:

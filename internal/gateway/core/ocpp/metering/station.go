@@ -122,6 +122,7 @@ func (s *Station) RecordTrigger(now time.Time) {
 func (s *Station) Step(now time.Time, deadlines *timer.Timer) (hasChanged, needsSample bool) {
 	s.addOutlets()
 	hasChanged = s.stepHeldLoads(now, deadlines)
+	hasChanged = s.stepExpiries(now, deadlines) || hasChanged
 	isOverdue := func(id int, _ *outlet) bool { return s.getUnsampledDuration(now, id) > triggerInterval }
 	needsSample = s.needsSample || s.source.GetEncoding() != nil && now.Sub(s.loadTriggeredAt) > triggerInterval && s.countOutlets(isOverdue) > 0
 	s.needsSample = false
