@@ -1271,7 +1271,9 @@ type OcppTransaction struct {
 	// The CSMS has refused or ended it.
 	IsClosed bool `protobuf:"varint,6,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
 	// The energy register less the vehicle's energy. The owner has only the sum of a station's vehicles.
-	StartWh       *int64 `protobuf:"varint,8,opt,name=start_wh,json=startWh,proto3,oneof" json:"start_wh,omitempty"`
+	StartWh *int64 `protobuf:"varint,8,opt,name=start_wh,json=startWh,proto3,oneof" json:"start_wh,omitempty"`
+	// A remote start for an earlier vehicle has started it, so the gateway must stop it.
+	IsMisdirected bool `protobuf:"varint,9,opt,name=is_misdirected,json=isMisdirected,proto3" json:"is_misdirected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1339,6 +1341,13 @@ func (x *OcppTransaction) GetStartWh() int64 {
 		return *x.StartWh
 	}
 	return 0
+}
+
+func (x *OcppTransaction) GetIsMisdirected() bool {
+	if x != nil {
+		return x.IsMisdirected
+	}
+	return false
 }
 
 // OcppDeviceState is what the store keeps of a device, so that neither a reconnect nor a
@@ -1680,14 +1689,15 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\t_start_wh\"A\n" +
 	"\x0eOcppConnectors\x12\x1b\n" +
 	"\toutlet_id\x18\x01 \x01(\x05R\boutletId\x12\x12\n" +
-	"\x04mask\x18\x02 \x01(\rR\x04mask\"\xd2\x01\n" +
+	"\x04mask\x18\x02 \x01(\rR\x04mask\"\xf9\x01\n" +
 	"\x0fOcppTransaction\x12\x1b\n" +
 	"\toutlet_id\x18\x01 \x01(\x05R\boutletId\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\x12\x1f\n" +
 	"\vis_stopping\x18\x04 \x01(\bR\n" +
 	"isStopping\x12\x1b\n" +
 	"\tis_closed\x18\x06 \x01(\bR\bisClosed\x12\x1e\n" +
-	"\bstart_wh\x18\b \x01(\x03H\x00R\astartWh\x88\x01\x01B\v\n" +
+	"\bstart_wh\x18\b \x01(\x03H\x00R\astartWh\x88\x01\x01\x12%\n" +
+	"\x0eis_misdirected\x18\t \x01(\bR\risMisdirectedB\v\n" +
 	"\t_start_whJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06J\x04\b\a\x10\b\"\xe1\x04\n" +
 	"\x0fOcppDeviceState\x12)\n" +
 	"\x10firmware_version\x18\x01 \x01(\tR\x0ffirmwareVersion\x12G\n" +

@@ -309,6 +309,7 @@ func (m *OcppTransaction) CloneVT() *OcppTransaction {
 	r.TransactionId = m.TransactionId
 	r.IsStopping = m.IsStopping
 	r.IsClosed = m.IsClosed
+	r.IsMisdirected = m.IsMisdirected
 	if rhs := m.StartWh; rhs != nil {
 		tmpVal := *rhs
 		r.StartWh = &tmpVal
@@ -903,6 +904,9 @@ func (this *OcppTransaction) EqualVT(that *OcppTransaction) bool {
 		return false
 	}
 	if p, q := this.StartWh, that.StartWh; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.IsMisdirected != that.IsMisdirected {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2136,6 +2140,16 @@ func (m *OcppTransaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsMisdirected {
+		i--
+		if m.IsMisdirected {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.StartWh != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.StartWh))
 		i--
@@ -2811,6 +2825,9 @@ func (m *OcppTransaction) SizeVT() (n int) {
 	}
 	if m.StartWh != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.StartWh))
+	}
+	if m.IsMisdirected {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5776,6 +5793,26 @@ func (m *OcppTransaction) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StartWh = &v
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMisdirected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMisdirected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -86,6 +86,55 @@ func (FinishBillingAttempt_Outcome) EnumDescriptor() ([]byte, []int) {
 	return file_ampgrant_wire_v1_billing_proto_rawDescGZIP(), []int{11, 0}
 }
 
+type FinishBillingAttempt_Authorization int32
+
+const (
+	FinishBillingAttempt_AUTHORIZATION_UNSPECIFIED FinishBillingAttempt_Authorization = 0
+	FinishBillingAttempt_AUTHORIZATION_ACCEPTED    FinishBillingAttempt_Authorization = 1
+	FinishBillingAttempt_AUTHORIZATION_REFUSED     FinishBillingAttempt_Authorization = 2
+)
+
+// Enum value maps for FinishBillingAttempt_Authorization.
+var (
+	FinishBillingAttempt_Authorization_name = map[int32]string{
+		0: "AUTHORIZATION_UNSPECIFIED",
+		1: "AUTHORIZATION_ACCEPTED",
+		2: "AUTHORIZATION_REFUSED",
+	}
+	FinishBillingAttempt_Authorization_value = map[string]int32{
+		"AUTHORIZATION_UNSPECIFIED": 0,
+		"AUTHORIZATION_ACCEPTED":    1,
+		"AUTHORIZATION_REFUSED":     2,
+	}
+)
+
+func (x FinishBillingAttempt_Authorization) Enum() *FinishBillingAttempt_Authorization {
+	p := new(FinishBillingAttempt_Authorization)
+	*p = x
+	return p
+}
+
+func (x FinishBillingAttempt_Authorization) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (FinishBillingAttempt_Authorization) Descriptor() protoreflect.EnumDescriptor {
+	return file_ampgrant_wire_v1_billing_proto_enumTypes[1].Descriptor()
+}
+
+func (FinishBillingAttempt_Authorization) Type() protoreflect.EnumType {
+	return &file_ampgrant_wire_v1_billing_proto_enumTypes[1]
+}
+
+func (x FinishBillingAttempt_Authorization) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use FinishBillingAttempt_Authorization.Descriptor instead.
+func (FinishBillingAttempt_Authorization) EnumDescriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_billing_proto_rawDescGZIP(), []int{11, 1}
+}
+
 type BillingChange_Action int32
 
 const (
@@ -127,11 +176,11 @@ func (x BillingChange_Action) String() string {
 }
 
 func (BillingChange_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_ampgrant_wire_v1_billing_proto_enumTypes[1].Descriptor()
+	return file_ampgrant_wire_v1_billing_proto_enumTypes[2].Descriptor()
 }
 
 func (BillingChange_Action) Type() protoreflect.EnumType {
-	return &file_ampgrant_wire_v1_billing_proto_enumTypes[1]
+	return &file_ampgrant_wire_v1_billing_proto_enumTypes[2]
 }
 
 func (x BillingChange_Action) Number() protoreflect.EnumNumber {
@@ -188,11 +237,11 @@ func (x BillingQuery_Kind) String() string {
 }
 
 func (BillingQuery_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_ampgrant_wire_v1_billing_proto_enumTypes[2].Descriptor()
+	return file_ampgrant_wire_v1_billing_proto_enumTypes[3].Descriptor()
 }
 
 func (BillingQuery_Kind) Type() protoreflect.EnumType {
-	return &file_ampgrant_wire_v1_billing_proto_enumTypes[2]
+	return &file_ampgrant_wire_v1_billing_proto_enumTypes[3]
 }
 
 func (x BillingQuery_Kind) Number() protoreflect.EnumNumber {
@@ -238,9 +287,12 @@ type BillingMessage struct {
 	// When the message was rejected or delivered.
 	FinishedUnixMicros int64 `protobuf:"varint,28,opt,name=finished_unix_micros,json=finishedUnixMicros,proto3" json:"finished_unix_micros,omitempty"`
 	// How often an operator has retried the message.
-	RetryCount    uint32 `protobuf:"varint,29,opt,name=retry_count,json=retryCount,proto3" json:"retry_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RetryCount uint32 `protobuf:"varint,29,opt,name=retry_count,json=retryCount,proto3" json:"retry_count,omitempty"`
+	// The OCPP message id of an attempt that the CSMS may have carried out, or empty. All later attempts use it.
+	// The gateway sets it for a direct relay, and the store for the others.
+	UnansweredMessageId string `protobuf:"bytes,30,opt,name=unanswered_message_id,json=unansweredMessageId,proto3" json:"unanswered_message_id,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *BillingMessage) Reset() {
@@ -411,6 +463,13 @@ func (x *BillingMessage) GetRetryCount() uint32 {
 		return x.RetryCount
 	}
 	return 0
+}
+
+func (x *BillingMessage) GetUnansweredMessageId() string {
+	if x != nil {
+		return x.UnansweredMessageId
+	}
+	return ""
 }
 
 // BillingAlias maps a transaction id that a gateway chose to that of the CSMS.
@@ -669,8 +728,10 @@ type BillingQueue struct {
 	FirstUnixMicros int64  `protobuf:"varint,12,opt,name=first_unix_micros,json=firstUnixMicros,proto3" json:"first_unix_micros,omitempty"`
 	// The latest attempt that neither delivered nor rejected its message, until one does.
 	ErrorDescription string `protobuf:"bytes,13,opt,name=error_description,json=errorDescription,proto3" json:"error_description,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The newest 64 open transactions that a gateway has accepted and the CSMS has then refused, oldest first.
+	RefusedTransactionIds []string `protobuf:"bytes,14,rep,name=refused_transaction_ids,json=refusedTransactionIds,proto3" json:"refused_transaction_ids,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *BillingQueue) Reset() {
@@ -792,6 +853,13 @@ func (x *BillingQueue) GetErrorDescription() string {
 		return x.ErrorDescription
 	}
 	return ""
+}
+
+func (x *BillingQueue) GetRefusedTransactionIds() []string {
+	if x != nil {
+		return x.RefusedTransactionIds
+	}
+	return nil
 }
 
 // BillingCommand changes the outbox. Each can be repeated.
@@ -1193,8 +1261,10 @@ type FinishBillingAttempt struct {
 	UpstreamTransactionId string `protobuf:"bytes,3,opt,name=upstream_transaction_id,json=upstreamTransactionId,proto3" json:"upstream_transaction_id,omitempty"`
 	ErrorCode             string `protobuf:"bytes,4,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
 	ErrorDescription      string `protobuf:"bytes,5,opt,name=error_description,json=errorDescription,proto3" json:"error_description,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// With OUTCOME_DELIVERED: what the reply says of the id tag of the message's transaction.
+	Authorization FinishBillingAttempt_Authorization `protobuf:"varint,6,opt,name=authorization,proto3,enum=ampgrant.wire.v1.FinishBillingAttempt_Authorization" json:"authorization,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FinishBillingAttempt) Reset() {
@@ -1262,7 +1332,14 @@ func (x *FinishBillingAttempt) GetErrorDescription() string {
 	return ""
 }
 
-// EndBillingTransaction marks an alias as ended, after its last message was relayed directly.
+func (x *FinishBillingAttempt) GetAuthorization() FinishBillingAttempt_Authorization {
+	if x != nil {
+		return x.Authorization
+	}
+	return FinishBillingAttempt_AUTHORIZATION_UNSPECIFIED
+}
+
+// EndBillingTransaction marks an alias as ended and deletes a refusal, after a direct relay has ended or authorized the transaction.
 type EndBillingTransaction struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TransactionId string                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
@@ -2081,7 +2158,7 @@ var File_ampgrant_wire_v1_billing_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_billing_proto_rawDesc = "" +
 	"\n" +
-	"\x1eampgrant/wire/v1/billing.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/store.proto\"\xa1\x06\n" +
+	"\x1eampgrant/wire/v1/billing.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/store.proto\"\xd5\x06\n" +
 	"\x0eBillingMessage\x12!\n" +
 	"\focpp_version\x18\x01 \x01(\tR\vocppVersion\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12\x1d\n" +
@@ -2107,7 +2184,8 @@ const file_ampgrant_wire_v1_billing_proto_rawDesc = "" +
 	"\x11error_description\x18\x1b \x01(\tR\x10errorDescription\x120\n" +
 	"\x14finished_unix_micros\x18\x1c \x01(\x03R\x12finishedUnixMicros\x12\x1f\n" +
 	"\vretry_count\x18\x1d \x01(\rR\n" +
-	"retryCount\"\xaf\x01\n" +
+	"retryCount\x122\n" +
+	"\x15unanswered_message_id\x18\x1e \x01(\tR\x13unansweredMessageId\"\xaf\x01\n" +
 	"\fBillingAlias\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x126\n" +
 	"\x17upstream_transaction_id\x18\x02 \x01(\tR\x15upstreamTransactionId\x12\x1b\n" +
@@ -2121,7 +2199,7 @@ const file_ampgrant_wire_v1_billing_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"b\n" +
 	"\x0eBillingAttempt\x124\n" +
 	"\x05claim\x18\x01 \x01(\v2\x1e.ampgrant.wire.v1.BillingClaimR\x05claim\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xd7\x04\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x8f\x05\n" +
 	"\fBillingQueue\x12\x1d\n" +
 	"\n" +
 	"charger_id\x18\x01 \x01(\tR\tchargerId\x12#\n" +
@@ -2138,7 +2216,8 @@ const file_ampgrant_wire_v1_billing_proto_rawDesc = "" +
 	" \x01(\bR\x16hasUnannouncedMessages\x12%\n" +
 	"\x0efirst_sequence\x18\v \x01(\x04R\rfirstSequence\x12*\n" +
 	"\x11first_unix_micros\x18\f \x01(\x03R\x0ffirstUnixMicros\x12+\n" +
-	"\x11error_description\x18\r \x01(\tR\x10errorDescription\"\xdb\x05\n" +
+	"\x11error_description\x18\r \x01(\tR\x10errorDescription\x126\n" +
+	"\x17refused_transaction_ids\x18\x0e \x03(\tR\x15refusedTransactionIds\"\xdb\x05\n" +
 	"\x0eBillingCommand\x12\x1d\n" +
 	"\n" +
 	"charger_id\x18\x01 \x01(\tR\tchargerId\x124\n" +
@@ -2163,21 +2242,26 @@ const file_ampgrant_wire_v1_billing_proto_rawDesc = "" +
 	"\x0ebegins_attempt\x18\x02 \x01(\bR\rbeginsAttempt\"h\n" +
 	"\x13BeginBillingAttempt\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x12*\n" +
-	"\x11expired_client_id\x18\x02 \x01(\x06R\x0fexpiredClientId\"\x92\x03\n" +
+	"\x11expired_client_id\x18\x02 \x01(\x06R\x0fexpiredClientId\"\xd5\x04\n" +
 	"\x14FinishBillingAttempt\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12H\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2..ampgrant.wire.v1.FinishBillingAttempt.OutcomeR\aoutcome\x126\n" +
 	"\x17upstream_transaction_id\x18\x03 \x01(\tR\x15upstreamTransactionId\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x04 \x01(\tR\terrorCode\x12+\n" +
-	"\x11error_description\x18\x05 \x01(\tR\x10errorDescription\"\x8f\x01\n" +
+	"\x11error_description\x18\x05 \x01(\tR\x10errorDescription\x12Z\n" +
+	"\rauthorization\x18\x06 \x01(\x0e24.ampgrant.wire.v1.FinishBillingAttempt.AuthorizationR\rauthorization\"\x8f\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_DELIVERED\x10\x01\x12\x14\n" +
 	"\x10OUTCOME_REJECTED\x10\x02\x12\x12\n" +
 	"\x0eOUTCOME_FAILED\x10\x03\x12\x14\n" +
 	"\x10OUTCOME_NO_REPLY\x10\x04\x12\x14\n" +
-	"\x10OUTCOME_NOT_SENT\x10\x05\">\n" +
+	"\x10OUTCOME_NOT_SENT\x10\x05\"e\n" +
+	"\rAuthorization\x12\x1d\n" +
+	"\x19AUTHORIZATION_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16AUTHORIZATION_ACCEPTED\x10\x01\x12\x19\n" +
+	"\x15AUTHORIZATION_REFUSED\x10\x02\">\n" +
 	"\x15EndBillingTransaction\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\"\xb0\x01\n" +
 	"\x15ImportBillingMessages\x128\n" +
@@ -2279,76 +2363,78 @@ func file_ampgrant_wire_v1_billing_proto_rawDescGZIP() []byte {
 	return file_ampgrant_wire_v1_billing_proto_rawDescData
 }
 
-var file_ampgrant_wire_v1_billing_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_ampgrant_wire_v1_billing_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_ampgrant_wire_v1_billing_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_ampgrant_wire_v1_billing_proto_goTypes = []any{
-	(FinishBillingAttempt_Outcome)(0), // 0: ampgrant.wire.v1.FinishBillingAttempt.Outcome
-	(BillingChange_Action)(0),         // 1: ampgrant.wire.v1.BillingChange.Action
-	(BillingQuery_Kind)(0),            // 2: ampgrant.wire.v1.BillingQuery.Kind
-	(*BillingMessage)(nil),            // 3: ampgrant.wire.v1.BillingMessage
-	(*BillingAlias)(nil),              // 4: ampgrant.wire.v1.BillingAlias
-	(*BillingReceipt)(nil),            // 5: ampgrant.wire.v1.BillingReceipt
-	(*BillingClaim)(nil),              // 6: ampgrant.wire.v1.BillingClaim
-	(*BillingAttempt)(nil),            // 7: ampgrant.wire.v1.BillingAttempt
-	(*BillingQueue)(nil),              // 8: ampgrant.wire.v1.BillingQueue
-	(*BillingCommand)(nil),            // 9: ampgrant.wire.v1.BillingCommand
-	(*ClaimBillingQueue)(nil),         // 10: ampgrant.wire.v1.ClaimBillingQueue
-	(*ReleaseBillingQueue)(nil),       // 11: ampgrant.wire.v1.ReleaseBillingQueue
-	(*AppendBillingMessage)(nil),      // 12: ampgrant.wire.v1.AppendBillingMessage
-	(*BeginBillingAttempt)(nil),       // 13: ampgrant.wire.v1.BeginBillingAttempt
-	(*FinishBillingAttempt)(nil),      // 14: ampgrant.wire.v1.FinishBillingAttempt
-	(*EndBillingTransaction)(nil),     // 15: ampgrant.wire.v1.EndBillingTransaction
-	(*ImportBillingMessages)(nil),     // 16: ampgrant.wire.v1.ImportBillingMessages
-	(*BillingChange)(nil),             // 17: ampgrant.wire.v1.BillingChange
-	(*BillingChangeRecord)(nil),       // 18: ampgrant.wire.v1.BillingChangeRecord
-	(*BillingResult)(nil),             // 19: ampgrant.wire.v1.BillingResult
-	(*BillingTotals)(nil),             // 20: ampgrant.wire.v1.BillingTotals
-	(*BillingQuery)(nil),              // 21: ampgrant.wire.v1.BillingQuery
-	(*BillingPage)(nil),               // 22: ampgrant.wire.v1.BillingPage
-	(*BillingSummary)(nil),            // 23: ampgrant.wire.v1.BillingSummary
-	(*OrphanedQueue)(nil),             // 24: ampgrant.wire.v1.OrphanedQueue
-	(*Caller)(nil),                    // 25: ampgrant.wire.v1.Caller
+	(FinishBillingAttempt_Outcome)(0),       // 0: ampgrant.wire.v1.FinishBillingAttempt.Outcome
+	(FinishBillingAttempt_Authorization)(0), // 1: ampgrant.wire.v1.FinishBillingAttempt.Authorization
+	(BillingChange_Action)(0),               // 2: ampgrant.wire.v1.BillingChange.Action
+	(BillingQuery_Kind)(0),                  // 3: ampgrant.wire.v1.BillingQuery.Kind
+	(*BillingMessage)(nil),                  // 4: ampgrant.wire.v1.BillingMessage
+	(*BillingAlias)(nil),                    // 5: ampgrant.wire.v1.BillingAlias
+	(*BillingReceipt)(nil),                  // 6: ampgrant.wire.v1.BillingReceipt
+	(*BillingClaim)(nil),                    // 7: ampgrant.wire.v1.BillingClaim
+	(*BillingAttempt)(nil),                  // 8: ampgrant.wire.v1.BillingAttempt
+	(*BillingQueue)(nil),                    // 9: ampgrant.wire.v1.BillingQueue
+	(*BillingCommand)(nil),                  // 10: ampgrant.wire.v1.BillingCommand
+	(*ClaimBillingQueue)(nil),               // 11: ampgrant.wire.v1.ClaimBillingQueue
+	(*ReleaseBillingQueue)(nil),             // 12: ampgrant.wire.v1.ReleaseBillingQueue
+	(*AppendBillingMessage)(nil),            // 13: ampgrant.wire.v1.AppendBillingMessage
+	(*BeginBillingAttempt)(nil),             // 14: ampgrant.wire.v1.BeginBillingAttempt
+	(*FinishBillingAttempt)(nil),            // 15: ampgrant.wire.v1.FinishBillingAttempt
+	(*EndBillingTransaction)(nil),           // 16: ampgrant.wire.v1.EndBillingTransaction
+	(*ImportBillingMessages)(nil),           // 17: ampgrant.wire.v1.ImportBillingMessages
+	(*BillingChange)(nil),                   // 18: ampgrant.wire.v1.BillingChange
+	(*BillingChangeRecord)(nil),             // 19: ampgrant.wire.v1.BillingChangeRecord
+	(*BillingResult)(nil),                   // 20: ampgrant.wire.v1.BillingResult
+	(*BillingTotals)(nil),                   // 21: ampgrant.wire.v1.BillingTotals
+	(*BillingQuery)(nil),                    // 22: ampgrant.wire.v1.BillingQuery
+	(*BillingPage)(nil),                     // 23: ampgrant.wire.v1.BillingPage
+	(*BillingSummary)(nil),                  // 24: ampgrant.wire.v1.BillingSummary
+	(*OrphanedQueue)(nil),                   // 25: ampgrant.wire.v1.OrphanedQueue
+	(*Caller)(nil),                          // 26: ampgrant.wire.v1.Caller
 }
 var file_ampgrant_wire_v1_billing_proto_depIdxs = []int32{
-	4,  // 0: ampgrant.wire.v1.BillingMessage.alias:type_name -> ampgrant.wire.v1.BillingAlias
-	6,  // 1: ampgrant.wire.v1.BillingAttempt.claim:type_name -> ampgrant.wire.v1.BillingClaim
-	4,  // 2: ampgrant.wire.v1.BillingQueue.aliases:type_name -> ampgrant.wire.v1.BillingAlias
-	5,  // 3: ampgrant.wire.v1.BillingQueue.receipts:type_name -> ampgrant.wire.v1.BillingReceipt
-	6,  // 4: ampgrant.wire.v1.BillingQueue.holder:type_name -> ampgrant.wire.v1.BillingClaim
-	7,  // 5: ampgrant.wire.v1.BillingQueue.attempt:type_name -> ampgrant.wire.v1.BillingAttempt
-	6,  // 6: ampgrant.wire.v1.BillingCommand.claim:type_name -> ampgrant.wire.v1.BillingClaim
-	10, // 7: ampgrant.wire.v1.BillingCommand.claim_queue:type_name -> ampgrant.wire.v1.ClaimBillingQueue
-	11, // 8: ampgrant.wire.v1.BillingCommand.release_queue:type_name -> ampgrant.wire.v1.ReleaseBillingQueue
-	12, // 9: ampgrant.wire.v1.BillingCommand.append_message:type_name -> ampgrant.wire.v1.AppendBillingMessage
-	13, // 10: ampgrant.wire.v1.BillingCommand.begin_attempt:type_name -> ampgrant.wire.v1.BeginBillingAttempt
-	14, // 11: ampgrant.wire.v1.BillingCommand.finish_attempt:type_name -> ampgrant.wire.v1.FinishBillingAttempt
-	15, // 12: ampgrant.wire.v1.BillingCommand.end_transaction:type_name -> ampgrant.wire.v1.EndBillingTransaction
-	16, // 13: ampgrant.wire.v1.BillingCommand.import_messages:type_name -> ampgrant.wire.v1.ImportBillingMessages
-	17, // 14: ampgrant.wire.v1.BillingCommand.change:type_name -> ampgrant.wire.v1.BillingChange
-	6,  // 15: ampgrant.wire.v1.ClaimBillingQueue.expected_holder:type_name -> ampgrant.wire.v1.BillingClaim
-	3,  // 16: ampgrant.wire.v1.AppendBillingMessage.message:type_name -> ampgrant.wire.v1.BillingMessage
+	5,  // 0: ampgrant.wire.v1.BillingMessage.alias:type_name -> ampgrant.wire.v1.BillingAlias
+	7,  // 1: ampgrant.wire.v1.BillingAttempt.claim:type_name -> ampgrant.wire.v1.BillingClaim
+	5,  // 2: ampgrant.wire.v1.BillingQueue.aliases:type_name -> ampgrant.wire.v1.BillingAlias
+	6,  // 3: ampgrant.wire.v1.BillingQueue.receipts:type_name -> ampgrant.wire.v1.BillingReceipt
+	7,  // 4: ampgrant.wire.v1.BillingQueue.holder:type_name -> ampgrant.wire.v1.BillingClaim
+	8,  // 5: ampgrant.wire.v1.BillingQueue.attempt:type_name -> ampgrant.wire.v1.BillingAttempt
+	7,  // 6: ampgrant.wire.v1.BillingCommand.claim:type_name -> ampgrant.wire.v1.BillingClaim
+	11, // 7: ampgrant.wire.v1.BillingCommand.claim_queue:type_name -> ampgrant.wire.v1.ClaimBillingQueue
+	12, // 8: ampgrant.wire.v1.BillingCommand.release_queue:type_name -> ampgrant.wire.v1.ReleaseBillingQueue
+	13, // 9: ampgrant.wire.v1.BillingCommand.append_message:type_name -> ampgrant.wire.v1.AppendBillingMessage
+	14, // 10: ampgrant.wire.v1.BillingCommand.begin_attempt:type_name -> ampgrant.wire.v1.BeginBillingAttempt
+	15, // 11: ampgrant.wire.v1.BillingCommand.finish_attempt:type_name -> ampgrant.wire.v1.FinishBillingAttempt
+	16, // 12: ampgrant.wire.v1.BillingCommand.end_transaction:type_name -> ampgrant.wire.v1.EndBillingTransaction
+	17, // 13: ampgrant.wire.v1.BillingCommand.import_messages:type_name -> ampgrant.wire.v1.ImportBillingMessages
+	18, // 14: ampgrant.wire.v1.BillingCommand.change:type_name -> ampgrant.wire.v1.BillingChange
+	7,  // 15: ampgrant.wire.v1.ClaimBillingQueue.expected_holder:type_name -> ampgrant.wire.v1.BillingClaim
+	4,  // 16: ampgrant.wire.v1.AppendBillingMessage.message:type_name -> ampgrant.wire.v1.BillingMessage
 	0,  // 17: ampgrant.wire.v1.FinishBillingAttempt.outcome:type_name -> ampgrant.wire.v1.FinishBillingAttempt.Outcome
-	4,  // 18: ampgrant.wire.v1.ImportBillingMessages.aliases:type_name -> ampgrant.wire.v1.BillingAlias
-	3,  // 19: ampgrant.wire.v1.ImportBillingMessages.messages:type_name -> ampgrant.wire.v1.BillingMessage
-	1,  // 20: ampgrant.wire.v1.BillingChange.action:type_name -> ampgrant.wire.v1.BillingChange.Action
-	25, // 21: ampgrant.wire.v1.BillingChange.caller:type_name -> ampgrant.wire.v1.Caller
-	1,  // 22: ampgrant.wire.v1.BillingChangeRecord.action:type_name -> ampgrant.wire.v1.BillingChange.Action
-	8,  // 23: ampgrant.wire.v1.BillingResult.queue:type_name -> ampgrant.wire.v1.BillingQueue
-	5,  // 24: ampgrant.wire.v1.BillingResult.receipt:type_name -> ampgrant.wire.v1.BillingReceipt
-	3,  // 25: ampgrant.wire.v1.BillingResult.message:type_name -> ampgrant.wire.v1.BillingMessage
-	2,  // 26: ampgrant.wire.v1.BillingQuery.kind:type_name -> ampgrant.wire.v1.BillingQuery.Kind
-	25, // 27: ampgrant.wire.v1.BillingQuery.caller:type_name -> ampgrant.wire.v1.Caller
-	23, // 28: ampgrant.wire.v1.BillingPage.summary:type_name -> ampgrant.wire.v1.BillingSummary
-	8,  // 29: ampgrant.wire.v1.BillingPage.queues:type_name -> ampgrant.wire.v1.BillingQueue
-	3,  // 30: ampgrant.wire.v1.BillingPage.messages:type_name -> ampgrant.wire.v1.BillingMessage
-	18, // 31: ampgrant.wire.v1.BillingPage.changes:type_name -> ampgrant.wire.v1.BillingChangeRecord
-	20, // 32: ampgrant.wire.v1.BillingSummary.totals:type_name -> ampgrant.wire.v1.BillingTotals
-	6,  // 33: ampgrant.wire.v1.OrphanedQueue.holder:type_name -> ampgrant.wire.v1.BillingClaim
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	1,  // 18: ampgrant.wire.v1.FinishBillingAttempt.authorization:type_name -> ampgrant.wire.v1.FinishBillingAttempt.Authorization
+	5,  // 19: ampgrant.wire.v1.ImportBillingMessages.aliases:type_name -> ampgrant.wire.v1.BillingAlias
+	4,  // 20: ampgrant.wire.v1.ImportBillingMessages.messages:type_name -> ampgrant.wire.v1.BillingMessage
+	2,  // 21: ampgrant.wire.v1.BillingChange.action:type_name -> ampgrant.wire.v1.BillingChange.Action
+	26, // 22: ampgrant.wire.v1.BillingChange.caller:type_name -> ampgrant.wire.v1.Caller
+	2,  // 23: ampgrant.wire.v1.BillingChangeRecord.action:type_name -> ampgrant.wire.v1.BillingChange.Action
+	9,  // 24: ampgrant.wire.v1.BillingResult.queue:type_name -> ampgrant.wire.v1.BillingQueue
+	6,  // 25: ampgrant.wire.v1.BillingResult.receipt:type_name -> ampgrant.wire.v1.BillingReceipt
+	4,  // 26: ampgrant.wire.v1.BillingResult.message:type_name -> ampgrant.wire.v1.BillingMessage
+	3,  // 27: ampgrant.wire.v1.BillingQuery.kind:type_name -> ampgrant.wire.v1.BillingQuery.Kind
+	26, // 28: ampgrant.wire.v1.BillingQuery.caller:type_name -> ampgrant.wire.v1.Caller
+	24, // 29: ampgrant.wire.v1.BillingPage.summary:type_name -> ampgrant.wire.v1.BillingSummary
+	9,  // 30: ampgrant.wire.v1.BillingPage.queues:type_name -> ampgrant.wire.v1.BillingQueue
+	4,  // 31: ampgrant.wire.v1.BillingPage.messages:type_name -> ampgrant.wire.v1.BillingMessage
+	19, // 32: ampgrant.wire.v1.BillingPage.changes:type_name -> ampgrant.wire.v1.BillingChangeRecord
+	21, // 33: ampgrant.wire.v1.BillingSummary.totals:type_name -> ampgrant.wire.v1.BillingTotals
+	7,  // 34: ampgrant.wire.v1.OrphanedQueue.holder:type_name -> ampgrant.wire.v1.BillingClaim
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_billing_proto_init() }
@@ -2372,7 +2458,7 @@ func file_ampgrant_wire_v1_billing_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_billing_proto_rawDesc), len(file_ampgrant_wire_v1_billing_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -43,6 +43,7 @@ func (m *BillingMessage) CloneVT() *BillingMessage {
 	r.ErrorDescription = m.ErrorDescription
 	r.FinishedUnixMicros = m.FinishedUnixMicros
 	r.RetryCount = m.RetryCount
+	r.UnansweredMessageId = m.UnansweredMessageId
 	if rhs := m.Payload; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -171,6 +172,11 @@ func (m *BillingQueue) CloneVT() *BillingQueue {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Receipts = tmpContainer
+	}
+	if rhs := m.RefusedTransactionIds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RefusedTransactionIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -358,6 +364,7 @@ func (m *FinishBillingAttempt) CloneVT() *FinishBillingAttempt {
 	r.UpstreamTransactionId = m.UpstreamTransactionId
 	r.ErrorCode = m.ErrorCode
 	r.ErrorDescription = m.ErrorDescription
+	r.Authorization = m.Authorization
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -683,6 +690,9 @@ func (this *BillingMessage) EqualVT(that *BillingMessage) bool {
 	if this.RetryCount != that.RetryCount {
 		return false
 	}
+	if this.UnansweredMessageId != that.UnansweredMessageId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -859,6 +869,15 @@ func (this *BillingQueue) EqualVT(that *BillingQueue) bool {
 	}
 	if this.ErrorDescription != that.ErrorDescription {
 		return false
+	}
+	if len(this.RefusedTransactionIds) != len(that.RefusedTransactionIds) {
+		return false
+	}
+	for i, vx := range this.RefusedTransactionIds {
+		vy := that.RefusedTransactionIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1205,6 +1224,9 @@ func (this *FinishBillingAttempt) EqualVT(that *FinishBillingAttempt) bool {
 		return false
 	}
 	if this.ErrorDescription != that.ErrorDescription {
+		return false
+	}
+	if this.Authorization != that.Authorization {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1645,6 +1667,15 @@ func (m *BillingMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnansweredMessageId) > 0 {
+		i -= len(m.UnansweredMessageId)
+		copy(dAtA[i:], m.UnansweredMessageId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnansweredMessageId)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.RetryCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryCount))
 		i--
@@ -2036,6 +2067,15 @@ func (m *BillingQueue) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RefusedTransactionIds) > 0 {
+		for iNdEx := len(m.RefusedTransactionIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RefusedTransactionIds[iNdEx])
+			copy(dAtA[i:], m.RefusedTransactionIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RefusedTransactionIds[iNdEx])))
+			i--
+			dAtA[i] = 0x72
+		}
 	}
 	if len(m.ErrorDescription) > 0 {
 		i -= len(m.ErrorDescription)
@@ -2566,6 +2606,11 @@ func (m *FinishBillingAttempt) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Authorization != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Authorization))
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.ErrorDescription) > 0 {
 		i -= len(m.ErrorDescription)
@@ -3396,6 +3441,10 @@ func (m *BillingMessage) SizeVT() (n int) {
 	if m.RetryCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetryCount))
 	}
+	l = len(m.UnansweredMessageId)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3529,6 +3578,12 @@ func (m *BillingQueue) SizeVT() (n int) {
 	l = len(m.ErrorDescription)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.RefusedTransactionIds) > 0 {
+		for _, s := range m.RefusedTransactionIds {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3734,6 +3789,9 @@ func (m *FinishBillingAttempt) SizeVT() (n int) {
 	l = len(m.ErrorDescription)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Authorization != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Authorization))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4585,6 +4643,38 @@ func (m *BillingMessage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnansweredMessageId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnansweredMessageId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5431,6 +5521,38 @@ func (m *BillingQueue) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ErrorDescription = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedTransactionIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RefusedTransactionIds = append(m.RefusedTransactionIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -6409,6 +6531,25 @@ func (m *FinishBillingAttempt) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ErrorDescription = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Authorization", wireType)
+			}
+			m.Authorization = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Authorization |= FinishBillingAttempt_Authorization(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
