@@ -76,7 +76,7 @@ outcome unknown, 5 saved but not enforced.`,
 	addCommandGroup(root, "Set up:", newDevCommand(), newInitCommand(), newChargerCommand())
 	addCommandGroup(root, "Operate:", operator.NewCommands()...)
 	addCommandGroup(root, nodeGroupTitle, newStoreCommand(), newControllerCommand(), newGatewayCommand(), newSiteCommand(), newAPICommand())
-	addCommandGroup(root, testGroupTitle, newSimCommand(), newBenchCommand(), newChaosCommand(), newVerifyCommand())
+	addCommandGroup(root, testGroupTitle, newSimCommand(), newBenchCommand(), newChaosCommand(), newVerifyCommand(), newZoneRelayCommand())
 	root.InitDefaultCompletionCmd()
 	for _, command := range root.Commands() {
 		visitCommands(command, refuseUnknownSubcommands)

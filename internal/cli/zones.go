@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/veltra-depots/ampgrant/internal/testbed/zones"
@@ -36,4 +37,17 @@ func enterZones(flags *pflag.FlagSet, config *zones.Config) error {
 		return err
 	}
 	return zones.EnterNamespace()
+}
+
+func newZoneRelayCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     zones.RelayCommand,
+		Short:   "Forward the packets between zones, as a child of bench or chaos",
+		Args:    cobra.NoArgs,
+		Example: "  ampgrant bench --zone-round-trip 20ms   # starts it",
+		Hidden:  true,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return zones.RunRelay(command.InOrStdin(), command.OutOrStdout())
+		},
+	}
 }

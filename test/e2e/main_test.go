@@ -13,12 +13,14 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	// The test cache must be invalidated by every package of the binary.
 	_ "github.com/veltra-depots/ampgrant/internal/cli"
 )
 
-// binary is the path of ampgrant, which TestMain builds.
-var binary string
+// TestMain builds these two. binary has the race detector if the machine can afford it, and normalBinary never.
+var binary, normalBinary string
 
 // The tests mostly wait for leases and schedules, so a small machine runs more than one for
 // each core. Each cluster preallocates 370 MB of disk, which bounds the count on a large one.
@@ -43,11 +45,13 @@ func buildAndRun(m *testing.M) (exitCode int) {
 		return 1
 	}
 	defer os.RemoveAll(directory)
-	binary = filepath.Join(directory, "ampgrant")
-	build := exec.Command("go", "build", fmt.Sprintf("-race=%t", isRaceEnabled() && runtime.GOMAXPROCS(0) >= minCoreCountForRaces), "-o", binary, "../../cmd/ampgrant")
-	if output, err := build.CombinedOutput(); err != nil {
-		fmt.Fprintf(os.Stderr, "build ampgrant: %v\n%s", err, output)
-		return 1
+	normalBinary, binary = filepath.Join(directory, "normal", "ampgrant"), filepath.Join(directory, "ampgrant")
+	for path, hasRaceDetector := range map[string]bool{normalBinary: false, binary: canUseRaceDetector()} {
+		build := exec.Command("go", "build", fmt.Sprintf("-race=%t", hasRaceDetector), "-o", path, "../../cmd/ampgrant")
+		if output, err := build.CombinedOutput(); err != nil {
+			fmt.Fprintf(os.Stderr, "build %s: %v\n%s", path, err, output)
+			return 1
+		}
 	}
 	// By default, every child with the race detector sleeps for 1 s before it exits.
 	os.Setenv("GORACE", "atexit_sleep_ms=0 "+os.Getenv("GORACE"))
@@ -62,4 +66,27 @@ func isRaceEnabled() bool {
 		}
 	}
 	return false
+}
+
+// checkForDataRaces fails t at its end if any process that it has started since has reported a data race, even one that was killed later.
+// It skips t if binary has no race detector.
+func checkForDataRaces(t *testing.T) {
+	if !canUseRaceDetector() {
+		t.Skipf("the nodes have the race detector only with -race and at least %d cores", minCoreCountForRaces)
+	}
+	directory := t.TempDir()
+	t.Setenv("GORACE", os.Getenv("GORACE")+" log_path="+filepath.Join(directory, "race"))
+	t.Cleanup(func() {
+		entries, err := os.ReadDir(directory)
+		require.NoError(t, err)
+		for _, entry := range entries {
+			report, err := os.ReadFile(filepath.Join(directory, entry.Name()))
+			require.NoError(t, err)
+			t.Errorf("%s:\n%s", entry.Name(), report)
+		}
+	})
+}
+
+func canUseRaceDetector() bool {
+	return isRaceEnabled() && runtime.GOMAXPROCS(0) >= minCoreCountForRaces
 }

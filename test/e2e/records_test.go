@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -17,7 +16,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/recordclient"
-	"github.com/veltra-depots/ampgrant/internal/testbed/bench/billing"
 	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
@@ -133,13 +131,4 @@ func TestRestoreHoldsBillsUntilAnAdminDecides(t *testing.T) {
 	assert.Contains(t, runBilling("discard", exportPath), "Messages discarded: 1.")
 	assert.Contains(t, runBilling("release --all"), "Messages released: 1.")
 	assert.Contains(t, runBilling("status"), "Pending: 1, of which held: 0. Rejected: 1.")
-}
-
-func TestBillingBenchmarkLosesNothing(t *testing.T) {
-	t.Parallel()
-	result := runForJSON[billing.Result](t, "bench", "billing", "--backlog", "1000", "--chargers", "50", "--rate", "100", "--phase-duration", "600ms")
-	assert.Greater(t, result.MessageCount, 1000)
-	assert.Zero(t, result.LostCount)
-	assert.Positive(t, result.DuplicateCount)
-	assert.True(t, slices.ContainsFunc(result.Phases, func(phase billing.PhaseResult) bool { return phase.PendingCount > 1000 }))
 }

@@ -2,46 +2,49 @@ package zones
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
 	"io"
-	"math/rand/v2"
-	"net/netip"
-	"slices"
+	"os"
+	"os/exec"
 	"sync"
-	"time"
+	"syscall"
 
-	"github.com/veltra-depots/ampgrant/internal/common/wait"
+	"golang.org/x/sys/unix"
+
 	"github.com/veltra-depots/ampgrant/internal/testbed/proxy"
 )
 
+// RelayCommand is the subcommand with which this program must call RunRelay.
+const RelayCommand = "zone-relay"
+
 const (
-	maxPacketBytes = 1500
-	// maxDelayedPacketCount is 0.8 s at 1 Gbit/s, for each direction between two zones. Further packets are lost.
-	maxDelayedPacketCount = 1 << 16
-	// The offsets are those of an IPv4 header.
-	sourceOffset, destinationOffset, minHeaderBytes = 12, 16, 20
+	// deviceDescriptor is that of the first of a child's ExtraFiles.
+	deviceDescriptor = 3
+	// relayNiceness lets the relay run before the nodes, as a real network needs none of their CPU.
+	relayNiceness = -10
 )
 
-type delayedPacket struct {
-	data  []byte
-	dueAt time.Time
+// The relay reads a relaySettings and then any number of blockRequest as JSON, and answers each with one byte.
+type relaySettings struct {
+	Config Config
+	Seed   uint64
 }
 
-// hostLink is one direction between two owned addresses.
-type hostLink struct {
-	from, to [4]byte
+type blockRequest struct {
+	Links []proxy.Link
+	Count int
 }
 
-// Network forwards the packets between hosts.
+// Network controls the relay, a child process that forwards the packets between hosts. In the
+// process of a load generator, each packet would wait behind thousands of runnable goroutines.
 type Network struct {
-	config     Config
-	device     io.ReadWriteCloser
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
-	// queues is indexed by the zones of the sender and the receiver, less 1.
-	queues [Count][Count]chan delayedPacket
+	relay *exec.Cmd
 
-	mutex   sync.RWMutex
-	blocked map[hostLink]int
+	mutex    sync.Mutex
+	requests io.WriteCloser
+	replies  io.Reader
 }
 
 // Start must follow EnterNamespace, and works once in a process. ctx bounds only the start. The caller closes the Network.
@@ -50,101 +53,73 @@ func Start(ctx context.Context, config Config, seed uint64) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	return startForwarding(config, seed, device), nil
+	defer device.Close()
+	n := &Network{relay: exec.Command("/proc/self/exe", RelayCommand)}
+	// Its own process group keeps Ctrl-C from ending the relay before the nodes.
+	n.relay.ExtraFiles, n.relay.Stderr, n.relay.SysProcAttr = []*os.File{device}, os.Stderr, &syscall.SysProcAttr{Setpgid: true}
+	if n.requests, err = n.relay.StdinPipe(); err != nil {
+		return nil, err
+	}
+	if n.replies, err = n.relay.StdoutPipe(); err != nil {
+		return nil, err
+	}
+	if err := n.relay.Start(); err != nil {
+		return nil, fmt.Errorf("start the zones' relay: %w", err)
+	}
+	_ = unix.Setpriority(unix.PRIO_PGRP, n.relay.Process.Pid, relayNiceness) // Without CAP_SYS_NICE, the relay only has less margin.
+	if err := n.callRelay(relaySettings{config, seed}); err != nil {
+		n.Close()
+		return nil, fmt.Errorf("configure the zones' relay: %w", err)
+	}
+	return n, nil
 }
 
-func startForwarding(config Config, seed uint64, device io.ReadWriteCloser) *Network {
-	ctx, cancel := context.WithCancel(context.Background())
-	n := &Network{config: config, device: device, cancel: cancel, blocked: map[hostLink]int{}}
-	for from := range Count {
-		for to := range Count {
-			if from != to {
-				n.queues[from][to] = make(chan delayedPacket, maxDelayedPacketCount)
-				n.goroutines.Go(func() { n.deliverPackets(ctx, n.queues[from][to]) })
-			}
-		}
+func (n *Network) callRelay(request any) error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if err := json.NewEncoder(n.requests).Encode(request); err != nil {
+		return err
 	}
-	n.goroutines.Go(func() { n.routePackets(rand.New(rand.NewPCG(seed, 0))) })
-	return n
-}
-
-// routePackets runs until the device is closed.
-func (n *Network) routePackets(random *rand.Rand) {
-	buffer := make([]byte, maxPacketBytes)
-	for {
-		length, err := n.device.Read(buffer)
-		if err != nil {
-			return
-		}
-		packet := buffer[:length]
-		link, isValid := translateAddresses(packet)
-		from, to := link.from[2], link.to[2]
-		switch {
-		case !isValid || n.isBlocked(link):
-		case from == to || from == 0 || to == 0:
-			_, _ = n.device.Write(packet) // A failure is a lost packet.
-		case 100*random.Float64() >= n.config.LossPercent:
-			delay := (n.config.RoundTrip + time.Duration(random.Float64()*float64(n.config.Jitter))) / 2
-			select {
-			case n.queues[from-1][to-1] <- delayedPacket{slices.Clone(packet), time.Now().Add(delay)}:
-			default:
-			}
-		}
-	}
-}
-
-// translateAddresses turns a packet from an owned to a dialed address into one from a dialed to an owned
-// address. The two octets only trade places, so the checksums of IP, TCP and UDP stay right.
-func translateAddresses(packet []byte) (link hostLink, isValid bool) {
-	if len(packet) < minHeaderBytes || packet[0]>>4 != 4 {
-		return link, false
-	}
-	source, destination := packet[sourceOffset:][:4], packet[destinationOffset:][:4]
-	if source[1] != ownedOctet || destination[1] != dialedOctet || source[2] > Count || destination[2] > Count {
-		return link, false
-	}
-	destination[1] = ownedOctet
-	link = hostLink{[4]byte(source), [4]byte(destination)}
-	source[1] = dialedOctet
-	return link, true
-}
-
-func (n *Network) deliverPackets(ctx context.Context, queue <-chan delayedPacket) {
-	for {
-		select {
-		case packet := <-queue:
-			if delay := time.Until(packet.dueAt); delay > 0 && wait.Sleep(ctx, delay) != nil {
-				return
-			}
-			_, _ = n.device.Write(packet.data) // A failure is a lost packet.
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-func (n *Network) isBlocked(link hostLink) bool {
-	n.mutex.RLock()
-	defer n.mutex.RUnlock()
-	return n.blocked[link] > 0
+	_, err := io.ReadFull(n.replies, make([]byte, 1))
+	return err
 }
 
 // BlockLinks drops all packets of the links, which join owned addresses, until the returned function is called.
 func (n *Network) BlockLinks(links []proxy.Link) (unblock func()) {
-	addBlocks := func(count int) {
-		n.mutex.Lock()
-		defer n.mutex.Unlock()
-		for _, link := range links {
-			n.blocked[hostLink{netip.MustParseAddr(link.From).As4(), netip.MustParseAddr(link.To).As4()}] += count
-		}
-	}
-	addBlocks(1)
-	return func() { addBlocks(-1) }
+	// A call fails only once the relay has exited, which drops the packets of every link.
+	_ = n.callRelay(blockRequest{links, 1})
+	return func() { _ = n.callRelay(blockRequest{links, -1}) }
 }
 
-// Close removes the device.
+// Close ends the relay, which removes the device.
 func (n *Network) Close() {
-	n.cancel()
-	n.device.Close()
-	n.goroutines.Wait()
+	n.requests.Close()
+	_ = n.relay.Wait() // The relay prints its own error.
+}
+
+// RunRelay is the child process of Start. It forwards packets until requests ends.
+func RunRelay(requests io.Reader, replies io.Writer) error {
+	var settings relaySettings
+	decoder := json.NewDecoder(requests)
+	if err := decoder.Decode(&settings); err != nil {
+		return fmt.Errorf("decode the relay's settings: %w", err)
+	}
+	// A read of a blocking descriptor would not end at Close.
+	if err := unix.SetNonblock(deviceDescriptor, true); err != nil {
+		return fmt.Errorf("descriptor %d is not the TUN device: %w", deviceDescriptor, err)
+	}
+	f := startForwarding(settings.Config, settings.Seed, os.NewFile(deviceDescriptor, deviceName))
+	defer f.close()
+	for {
+		if _, err := replies.Write([]byte{0}); err != nil {
+			return err
+		}
+		var request blockRequest
+		if err := decoder.Decode(&request); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("decode a request to block links: %w", err)
+		}
+		f.addBlocks(request.Links, request.Count)
+	}
 }

@@ -28,11 +28,11 @@ func buildPacket(source, destination string, sequence int) []byte {
 func forwardPackets(t *testing.T, config Config, blocked []proxy.Link, source, destination string, count int) (arrivals []arrival) {
 	synctest.Test(t, func(t *testing.T) {
 		device, kernel := net.Pipe()
-		network := startForwarding(config, 1, device)
-		network.BlockLinks(blocked)
+		forwarder := startForwarding(config, 1, device)
+		forwarder.addBlocks(blocked, 1)
 		startTime := time.Now()
 		go func() {
-			defer network.Close()
+			defer forwarder.close()
 			for sequence := range count {
 				_, err := kernel.Write(buildPacket(source, destination, sequence))
 				assert.NoError(t, err)

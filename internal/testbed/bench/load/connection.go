@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/socket"
@@ -81,6 +82,8 @@ type endpoint struct {
 	// tlsConfig is nil for plain HTTP.
 	tlsConfig *tls.Config
 	health    *health
+	// dialPermits bounds the dials in progress, unless it is nil.
+	dialPermits *semaphore.Weighted
 }
 
 // parseEndpoints uses the system's CAs if rootCAs is nil.
@@ -101,6 +104,14 @@ func parseEndpoints(urls []string, rootCAs *x509.CertPool) ([]endpoint, error) {
 }
 
 func (e endpoint) dial(ctx context.Context) (net.Conn, error) {
+	if e.dialPermits != nil {
+		if err := e.dialPermits.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer e.dialPermits.Release(1)
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
 	plain, err := new(net.Dialer).DialContext(ctx, "tcp", e.address)
 	if err != nil {
 		return nil, err
@@ -139,7 +150,7 @@ func (c *connection) open(ctx context.Context) error {
 	if c.socket != nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	for range len(c.endpoints) - 1 {
 		if c.getEndpoint().health.getUptime().Err() != nil {

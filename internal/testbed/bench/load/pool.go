@@ -5,12 +5,19 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 )
 
 // maxQueuedRequests covers several seconds of the highest rate.
 const maxQueuedRequests = 1 << 18
+
+// maxDialCount bounds a pool's dials to one endpoint. Of thousands of handshakes at once, none would end within dialTimeout.
+const maxDialCount = 16
 
 var errNotSent = errors.New("no connection was free before the request's deadline")
 
@@ -32,16 +39,27 @@ func newPool(handleStart func(*Request), handleReply func(*Request, *Reply)) *po
 
 func openPool(ctx context.Context, endpoints []endpoint, connectionCount int, handleStart func(*Request), handleReply func(*Request, *Reply)) *pool {
 	p := newPool(handleStart, handleReply)
+	endpoints = slices.Clone(endpoints)
+	for index := range endpoints {
+		endpoints[index].dialPermits = semaphore.NewWeighted(maxDialCount)
+	}
+	// Opened one by one, the first connections could reach the server's idle timeout before the last.
+	var openings errgroup.Group
+	openings.SetLimit(maxDialCount)
 	for index := range connectionCount {
 		connection := &connection{endpoints: endpoints, endpointIndex: index}
-		// A server closes a new connection that stays silent. After a failure,
-		// the first timed request dials again and reports the error.
-		connection.send(ctx, &Request{Method: http.MethodGet, Path: "/healthz"})
-		p.workers.Go(func() {
-			defer connection.close()
-			p.runWorker(ctx, connection.send)
+		openings.Go(func() error {
+			// A server closes a new connection that stays silent. After a failure,
+			// the first timed request dials again and reports the error.
+			connection.send(ctx, &Request{Method: http.MethodGet, Path: "/healthz"})
+			p.workers.Go(func() {
+				defer connection.close()
+				p.runWorker(ctx, connection.send)
+			})
+			return nil
 		})
 	}
+	_ = openings.Wait() // No opening returns an error.
 	return p
 }
 
