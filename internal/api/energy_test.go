@@ -52,7 +52,7 @@ func newEnergyFixture(t *testing.T, sessionCount int, failsLaterPages bool) *fix
 			Readings: []*wire.SessionReading{{SessionId: 1, Start: start, UnixMicros: end, EnergyWh: 1000, HasEnded: true, VehicleId: "+van"}},
 		})
 	}
-	require.NoError(t, energy.Apply(&f.store.records, energy.DefaultRetention, report))
+	require.NoError(t, energy.Apply(&f.store.records, wire.Version, energy.DefaultRetention, report))
 	f.store.failsLaterPages = failsLaterPages
 	f.start()
 	return f

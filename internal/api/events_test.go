@@ -34,7 +34,7 @@ func (f *fixture) reportPlug(retention eventlog.Retention, depotID, chargerID st
 	f.store.eventMutex.Lock()
 	defer f.store.eventMutex.Unlock()
 	f.store.reportCount++
-	require.NoError(f.t, eventlog.Apply(&f.store.events, retention, &wire.EventReport{
+	require.NoError(f.t, eventlog.Apply(&f.store.events, wire.Version, retention, &wire.EventReport{
 		DepotId: depotID, Epoch: 1, Number: f.store.reportCount, Events: []*wire.DepotEvent{{Kind: wire.DepotEvent_KIND_PLUG, ChargerId: chargerID, State: "plugged"}},
 	}))
 }

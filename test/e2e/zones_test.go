@@ -43,7 +43,7 @@ func TestCongestedZonesRefuseOperatorWritesAndNoSafetyWrite(t *testing.T) {
 // A higher loss congests the links at a load that the race detector sustains.
 func TestCongestedZonesHaveNoDataRace(t *testing.T) {
 	checkForDataRaces(t)
-	result := runInZones[bench.Result](t, binary, "bench", "--scale=0.002", "--rate=600", "--duration=5s", "--zone-round-trip=120ms", "--zone-loss=4")
+	result := runInZones[bench.Result](t, binary, "bench", "--scale=0.002", "--rate=1200", "--duration=5s", "--zone-round-trip=120ms", "--zone-loss=4")
 	assert.Zero(t, result.Load.RejectedWriteCounts[rules.TierSafety])
 	assert.Positive(t, result.Load.SavedChangeCount)
 	assert.Zero(t, result.LeaseExpiryCount)

@@ -66,7 +66,7 @@ func runEnergySchedule(t *testing.T, seed uint64, hasFaults bool, firstFaultStep
 	var delayed []*wire.EnergyReport
 	applyReport := func(report *wire.EnergyReport) {
 		require.NoError(t, energy.Validate(report))
-		require.NoError(t, energy.Apply(store, energy.DefaultRetention, report))
+		require.NoError(t, energy.Apply(store, wire.Version, energy.DefaultRetention, report))
 	}
 	isStoreDown, isOffline := false, false
 	for step := int64(1); step <= energyStepCount || (truth.reported.Session == nil) != endsIdle; step++ {
@@ -174,7 +174,7 @@ func TestRegisterCountsAnUnreportedFirstSession(t *testing.T) {
 		collector.RecordStatus(now, accounting.Charger{ID: "c1", MaxWatts: 22_000}, status, func([]byte) string { return "" })
 		report := collector.Collect(accounting.Sample{Now: now, StoreTime: unit.StoreTime(energyOrigin + clock)}, accounting.Final)
 		report.DepotId, report.Epoch, report.Context = "north", 1, &wire.DepotContext{TimeZone: "UTC"}
-		require.NoError(t, energy.Apply(store, energy.DefaultRetention, report))
+		require.NoError(t, energy.Apply(store, wire.Version, energy.DefaultRetention, report))
 	}
 	page, err := energy.ReadPage(store, &wire.EnergyQuery{Kind: wire.EnergyQuery_KIND_INTERVALS, DepotId: "north", Until: 2 * energyOrigin, Limit: energy.MaxPageCount})
 	require.NoError(t, err)

@@ -74,7 +74,7 @@ func (x EnergyQuery_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use EnergyQuery_Kind.Descriptor instead.
 func (EnergyQuery_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{17, 0}
+	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // EnergyReport is from a depot's owner. Its readings are absolute, so
@@ -373,7 +373,9 @@ type ConnectorReadings struct {
 	// The most that the charger can draw.
 	MaxWatts uint32 `protobuf:"varint,3,opt,name=max_watts,json=maxWatts,proto3" json:"max_watts,omitempty"`
 	// Oldest first.
-	Readings      []*SessionReading `protobuf:"bytes,4,rep,name=readings,proto3" json:"readings,omitempty"`
+	Readings []*SessionReading `protobuf:"bytes,4,rep,name=readings,proto3" json:"readings,omitempty"`
+	// Each follows the readings of its last session.
+	IdleReadings  []*IdleReading `protobuf:"bytes,5,rep,name=idle_readings,json=idleReadings,proto3" json:"idle_readings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -436,6 +438,13 @@ func (x *ConnectorReadings) GetReadings() []*SessionReading {
 	return nil
 }
 
+func (x *ConnectorReadings) GetIdleReadings() []*IdleReading {
+	if x != nil {
+		return x.IdleReadings
+	}
+	return nil
+}
+
 type SessionReading struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 if the firmware does not identify its sessions.
@@ -449,10 +458,8 @@ type SessionReading struct {
 	VehicleId  string `protobuf:"bytes,6,opt,name=vehicle_id,json=vehicleId,proto3" json:"vehicle_id,omitempty"`
 	// The connector's energy register less energy_wh, if it has one.
 	StartRegisterWh *int64 `protobuf:"varint,7,opt,name=start_register_wh,json=startRegisterWh,proto3,oneof" json:"start_register_wh,omitempty"`
-	// The connector has no session, and start_register_wh is its register. session_id is that of the last one, or 0 before the first.
-	IsIdle        bool `protobuf:"varint,8,opt,name=is_idle,json=isIdle,proto3" json:"is_idle,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SessionReading) Reset() {
@@ -534,11 +541,66 @@ func (x *SessionReading) GetStartRegisterWh() int64 {
 	return 0
 }
 
-func (x *SessionReading) GetIsIdle() bool {
+// IdleReading is the register of a connector without a session.
+type IdleReading struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 before the first session.
+	LastSessionId uint64 `protobuf:"fixed64,1,opt,name=last_session_id,json=lastSessionId,proto3" json:"last_session_id,omitempty"`
+	UnixMicros    int64  `protobuf:"varint,2,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
+	RegisterWh    int64  `protobuf:"varint,3,opt,name=register_wh,json=registerWh,proto3" json:"register_wh,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IdleReading) Reset() {
+	*x = IdleReading{}
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdleReading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdleReading) ProtoMessage() {}
+
+func (x *IdleReading) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[6]
 	if x != nil {
-		return x.IsIdle
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
 	}
-	return false
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdleReading.ProtoReflect.Descriptor instead.
+func (*IdleReading) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *IdleReading) GetLastSessionId() uint64 {
+	if x != nil {
+		return x.LastSessionId
+	}
+	return 0
+}
+
+func (x *IdleReading) GetUnixMicros() int64 {
+	if x != nil {
+		return x.UnixMicros
+	}
+	return 0
+}
+
+func (x *IdleReading) GetRegisterWh() int64 {
+	if x != nil {
+		return x.RegisterWh
+	}
+	return 0
 }
 
 // EnergyAmount is the energy of a session or an interval.
@@ -557,7 +619,7 @@ type EnergyAmount struct {
 
 func (x *EnergyAmount) Reset() {
 	*x = EnergyAmount{}
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +631,7 @@ func (x *EnergyAmount) String() string {
 func (*EnergyAmount) ProtoMessage() {}
 
 func (x *EnergyAmount) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +644,7 @@ func (x *EnergyAmount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnergyAmount.ProtoReflect.Descriptor instead.
 func (*EnergyAmount) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{6}
+	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EnergyAmount) GetEnergyWh() int64 {
@@ -644,7 +706,7 @@ type ChargingSession struct {
 
 func (x *ChargingSession) Reset() {
 	*x = ChargingSession{}
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +718,7 @@ func (x *ChargingSession) String() string {
 func (*ChargingSession) ProtoMessage() {}
 
 func (x *ChargingSession) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +731,7 @@ func (x *ChargingSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChargingSession.ProtoReflect.Descriptor instead.
 func (*ChargingSession) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{7}
+	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ChargingSession) GetDepotId() string {
@@ -762,7 +824,7 @@ type EnergyInterval struct {
 
 func (x *EnergyInterval) Reset() {
 	*x = EnergyInterval{}
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +836,7 @@ func (x *EnergyInterval) String() string {
 func (*EnergyInterval) ProtoMessage() {}
 
 func (x *EnergyInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +849,7 @@ func (x *EnergyInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnergyInterval.ProtoReflect.Descriptor instead.
 func (*EnergyInterval) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{8}
+	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EnergyInterval) GetStart() int64 {
@@ -835,7 +897,7 @@ type ConnectorAccount struct {
 
 func (x *ConnectorAccount) Reset() {
 	*x = ConnectorAccount{}
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[9]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +909,7 @@ func (x *ConnectorAccount) String() string {
 func (*ConnectorAccount) ProtoMessage() {}
 
 func (x *ConnectorAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[9]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +922,7 @@ func (x *ConnectorAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectorAccount.ProtoReflect.Descriptor instead.
 func (*ConnectorAccount) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{9}
+	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ConnectorAccount) GetEpoch() uint64 {
@@ -911,7 +973,7 @@ type IdleAccount struct {
 
 func (x *IdleAccount) Reset() {
 	*x = IdleAccount{}
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[10]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +985,7 @@ func (x *IdleAccount) String() string {
 func (*IdleAccount) ProtoMessage() {}
 
 func (x *IdleAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[10]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +998,7 @@ func (x *IdleAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdleAccount.ProtoReflect.Descriptor instead.
 func (*IdleAccount) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{10}
+	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IdleAccount) GetUnixMicros() int64 {
@@ -978,7 +1040,7 @@ type SessionAccount struct {
 
 func (x *SessionAccount) Reset() {
 	*x = SessionAccount{}
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[11]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1052,7 @@ func (x *SessionAccount) String() string {
 func (*SessionAccount) ProtoMessage() {}
 
 func (x *SessionAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[11]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1065,7 @@ func (x *SessionAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionAccount.ProtoReflect.Descriptor instead.
 func (*SessionAccount) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{11}
+	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SessionAccount) GetReading() *SessionReading {
@@ -1059,7 +1121,7 @@ type DepotAccount struct {
 
 func (x *DepotAccount) Reset() {
 	*x = DepotAccount{}
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[12]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1133,7 @@ func (x *DepotAccount) String() string {
 func (*DepotAccount) ProtoMessage() {}
 
 func (x *DepotAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[12]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1146,7 @@ func (x *DepotAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotAccount.ProtoReflect.Descriptor instead.
 func (*DepotAccount) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{12}
+	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DepotAccount) GetEpoch() uint64 {
@@ -1114,7 +1176,7 @@ type FormerReports struct {
 
 func (x *FormerReports) Reset() {
 	*x = FormerReports{}
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[13]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1188,7 @@ func (x *FormerReports) String() string {
 func (*FormerReports) ProtoMessage() {}
 
 func (x *FormerReports) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[13]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1201,7 @@ func (x *FormerReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerReports.ProtoReflect.Descriptor instead.
 func (*FormerReports) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{13}
+	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FormerReports) GetPositions() []*DepotAccount {
@@ -1166,7 +1228,7 @@ type ConnectorHandovers struct {
 
 func (x *ConnectorHandovers) Reset() {
 	*x = ConnectorHandovers{}
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[14]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1240,7 @@ func (x *ConnectorHandovers) String() string {
 func (*ConnectorHandovers) ProtoMessage() {}
 
 func (x *ConnectorHandovers) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[14]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1253,7 @@ func (x *ConnectorHandovers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectorHandovers.ProtoReflect.Descriptor instead.
 func (*ConnectorHandovers) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{14}
+	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ConnectorHandovers) GetHandovers() []*ConnectorHandover {
@@ -1221,7 +1283,7 @@ type ConnectorHandover struct {
 
 func (x *ConnectorHandover) Reset() {
 	*x = ConnectorHandover{}
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[15]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1295,7 @@ func (x *ConnectorHandover) String() string {
 func (*ConnectorHandover) ProtoMessage() {}
 
 func (x *ConnectorHandover) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[15]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1308,7 @@ func (x *ConnectorHandover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectorHandover.ProtoReflect.Descriptor instead.
 func (*ConnectorHandover) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{15}
+	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ConnectorHandover) GetEpoch() uint64 {
@@ -1312,7 +1374,7 @@ type EnergyUsage struct {
 
 func (x *EnergyUsage) Reset() {
 	*x = EnergyUsage{}
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[16]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1386,7 @@ func (x *EnergyUsage) String() string {
 func (*EnergyUsage) ProtoMessage() {}
 
 func (x *EnergyUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[16]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1399,7 @@ func (x *EnergyUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnergyUsage.ProtoReflect.Descriptor instead.
 func (*EnergyUsage) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{16}
+	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EnergyUsage) GetFirstDay() uint32 {
@@ -1385,7 +1447,7 @@ type EnergyQuery struct {
 
 func (x *EnergyQuery) Reset() {
 	*x = EnergyQuery{}
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[17]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1459,7 @@ func (x *EnergyQuery) String() string {
 func (*EnergyQuery) ProtoMessage() {}
 
 func (x *EnergyQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[17]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1472,7 @@ func (x *EnergyQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnergyQuery.ProtoReflect.Descriptor instead.
 func (*EnergyQuery) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{17}
+	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EnergyQuery) GetKind() EnergyQuery_Kind {
@@ -1507,7 +1569,7 @@ type EnergyPage struct {
 
 func (x *EnergyPage) Reset() {
 	*x = EnergyPage{}
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[18]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1581,7 @@ func (x *EnergyPage) String() string {
 func (*EnergyPage) ProtoMessage() {}
 
 func (x *EnergyPage) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[18]
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1594,7 @@ func (x *EnergyPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnergyPage.ProtoReflect.Descriptor instead.
 func (*EnergyPage) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{18}
+	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EnergyPage) GetIntervals() []*EnergyInterval {
@@ -1609,13 +1671,14 @@ const file_ampgrant_wire_v1_energy_proto_rawDesc = "" +
 	"\vBaseLoadSum\x12%\n" +
 	"\x0einterval_start\x18\x01 \x01(\x03R\rintervalStart\x12!\n" +
 	"\fwatt_seconds\x18\x02 \x01(\x03R\vwattSeconds\x12)\n" +
-	"\x10duration_seconds\x18\x03 \x01(\rR\x0fdurationSeconds\"\xb0\x01\n" +
+	"\x10duration_seconds\x18\x03 \x01(\rR\x0fdurationSeconds\"\xf4\x01\n" +
 	"\x11ConnectorReadings\x12\x1d\n" +
 	"\n" +
 	"charger_id\x18\x01 \x01(\tR\tchargerId\x12!\n" +
 	"\fconnector_id\x18\x02 \x01(\rR\vconnectorId\x12\x1b\n" +
 	"\tmax_watts\x18\x03 \x01(\rR\bmaxWatts\x12<\n" +
-	"\breadings\x18\x04 \x03(\v2 .ampgrant.wire.v1.SessionReadingR\breadings\"\x9f\x02\n" +
+	"\breadings\x18\x04 \x03(\v2 .ampgrant.wire.v1.SessionReadingR\breadings\x12B\n" +
+	"\ridle_readings\x18\x05 \x03(\v2\x1d.ampgrant.wire.v1.IdleReadingR\fidleReadings\"\x86\x02\n" +
 	"\x0eSessionReading\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x14\n" +
@@ -1626,9 +1689,14 @@ const file_ampgrant_wire_v1_energy_proto_rawDesc = "" +
 	"\thas_ended\x18\x05 \x01(\bR\bhasEnded\x12\x1d\n" +
 	"\n" +
 	"vehicle_id\x18\x06 \x01(\tR\tvehicleId\x12/\n" +
-	"\x11start_register_wh\x18\a \x01(\x03H\x00R\x0fstartRegisterWh\x88\x01\x01\x12\x17\n" +
-	"\ais_idle\x18\b \x01(\bR\x06isIdleB\x14\n" +
-	"\x12_start_register_wh\"\x9b\x01\n" +
+	"\x11start_register_wh\x18\a \x01(\x03H\x00R\x0fstartRegisterWh\x88\x01\x01B\x14\n" +
+	"\x12_start_register_wh\"w\n" +
+	"\vIdleReading\x12&\n" +
+	"\x0flast_session_id\x18\x01 \x01(\x06R\rlastSessionId\x12\x1f\n" +
+	"\vunix_micros\x18\x02 \x01(\x03R\n" +
+	"unixMicros\x12\x1f\n" +
+	"\vregister_wh\x18\x03 \x01(\x03R\n" +
+	"registerWh\"\x9b\x01\n" +
 	"\fEnergyAmount\x12\x1b\n" +
 	"\tenergy_wh\x18\x01 \x01(\x03R\benergyWh\x12!\n" +
 	"\festimated_wh\x18\x02 \x01(\x03R\vestimatedWh\x12\x1b\n" +
@@ -1745,7 +1813,7 @@ func file_ampgrant_wire_v1_energy_proto_rawDescGZIP() []byte {
 }
 
 var file_ampgrant_wire_v1_energy_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ampgrant_wire_v1_energy_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_ampgrant_wire_v1_energy_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_ampgrant_wire_v1_energy_proto_goTypes = []any{
 	(EnergyQuery_Kind)(0),      // 0: ampgrant.wire.v1.EnergyQuery.Kind
 	(*EnergyReport)(nil),       // 1: ampgrant.wire.v1.EnergyReport
@@ -1754,49 +1822,51 @@ var file_ampgrant_wire_v1_energy_proto_goTypes = []any{
 	(*BaseLoadSum)(nil),        // 4: ampgrant.wire.v1.BaseLoadSum
 	(*ConnectorReadings)(nil),  // 5: ampgrant.wire.v1.ConnectorReadings
 	(*SessionReading)(nil),     // 6: ampgrant.wire.v1.SessionReading
-	(*EnergyAmount)(nil),       // 7: ampgrant.wire.v1.EnergyAmount
-	(*ChargingSession)(nil),    // 8: ampgrant.wire.v1.ChargingSession
-	(*EnergyInterval)(nil),     // 9: ampgrant.wire.v1.EnergyInterval
-	(*ConnectorAccount)(nil),   // 10: ampgrant.wire.v1.ConnectorAccount
-	(*IdleAccount)(nil),        // 11: ampgrant.wire.v1.IdleAccount
-	(*SessionAccount)(nil),     // 12: ampgrant.wire.v1.SessionAccount
-	(*DepotAccount)(nil),       // 13: ampgrant.wire.v1.DepotAccount
-	(*FormerReports)(nil),      // 14: ampgrant.wire.v1.FormerReports
-	(*ConnectorHandovers)(nil), // 15: ampgrant.wire.v1.ConnectorHandovers
-	(*ConnectorHandover)(nil),  // 16: ampgrant.wire.v1.ConnectorHandover
-	(*EnergyUsage)(nil),        // 17: ampgrant.wire.v1.EnergyUsage
-	(*EnergyQuery)(nil),        // 18: ampgrant.wire.v1.EnergyQuery
-	(*EnergyPage)(nil),         // 19: ampgrant.wire.v1.EnergyPage
-	nil,                        // 20: ampgrant.wire.v1.DepotContext.LabelsEntry
-	nil,                        // 21: ampgrant.wire.v1.EnergyQuery.TokenLabelsEntry
+	(*IdleReading)(nil),        // 7: ampgrant.wire.v1.IdleReading
+	(*EnergyAmount)(nil),       // 8: ampgrant.wire.v1.EnergyAmount
+	(*ChargingSession)(nil),    // 9: ampgrant.wire.v1.ChargingSession
+	(*EnergyInterval)(nil),     // 10: ampgrant.wire.v1.EnergyInterval
+	(*ConnectorAccount)(nil),   // 11: ampgrant.wire.v1.ConnectorAccount
+	(*IdleAccount)(nil),        // 12: ampgrant.wire.v1.IdleAccount
+	(*SessionAccount)(nil),     // 13: ampgrant.wire.v1.SessionAccount
+	(*DepotAccount)(nil),       // 14: ampgrant.wire.v1.DepotAccount
+	(*FormerReports)(nil),      // 15: ampgrant.wire.v1.FormerReports
+	(*ConnectorHandovers)(nil), // 16: ampgrant.wire.v1.ConnectorHandovers
+	(*ConnectorHandover)(nil),  // 17: ampgrant.wire.v1.ConnectorHandover
+	(*EnergyUsage)(nil),        // 18: ampgrant.wire.v1.EnergyUsage
+	(*EnergyQuery)(nil),        // 19: ampgrant.wire.v1.EnergyQuery
+	(*EnergyPage)(nil),         // 20: ampgrant.wire.v1.EnergyPage
+	nil,                        // 21: ampgrant.wire.v1.DepotContext.LabelsEntry
+	nil,                        // 22: ampgrant.wire.v1.EnergyQuery.TokenLabelsEntry
 }
 var file_ampgrant_wire_v1_energy_proto_depIdxs = []int32{
 	2,  // 0: ampgrant.wire.v1.EnergyReport.context:type_name -> ampgrant.wire.v1.DepotContext
 	5,  // 1: ampgrant.wire.v1.EnergyReport.connectors:type_name -> ampgrant.wire.v1.ConnectorReadings
 	4,  // 2: ampgrant.wire.v1.EnergyReport.base_loads:type_name -> ampgrant.wire.v1.BaseLoadSum
 	3,  // 3: ampgrant.wire.v1.EnergyReport.prices:type_name -> ampgrant.wire.v1.EnergyPrice
-	20, // 4: ampgrant.wire.v1.DepotContext.labels:type_name -> ampgrant.wire.v1.DepotContext.LabelsEntry
+	21, // 4: ampgrant.wire.v1.DepotContext.labels:type_name -> ampgrant.wire.v1.DepotContext.LabelsEntry
 	6,  // 5: ampgrant.wire.v1.ConnectorReadings.readings:type_name -> ampgrant.wire.v1.SessionReading
-	7,  // 6: ampgrant.wire.v1.ChargingSession.amount:type_name -> ampgrant.wire.v1.EnergyAmount
-	7,  // 7: ampgrant.wire.v1.EnergyInterval.amount:type_name -> ampgrant.wire.v1.EnergyAmount
-	12, // 8: ampgrant.wire.v1.ConnectorAccount.sessions:type_name -> ampgrant.wire.v1.SessionAccount
-	11, // 9: ampgrant.wire.v1.ConnectorAccount.first_idle:type_name -> ampgrant.wire.v1.IdleAccount
-	6,  // 10: ampgrant.wire.v1.SessionAccount.reading:type_name -> ampgrant.wire.v1.SessionReading
-	11, // 11: ampgrant.wire.v1.SessionAccount.idle:type_name -> ampgrant.wire.v1.IdleAccount
-	13, // 12: ampgrant.wire.v1.FormerReports.positions:type_name -> ampgrant.wire.v1.DepotAccount
-	16, // 13: ampgrant.wire.v1.ConnectorHandovers.handovers:type_name -> ampgrant.wire.v1.ConnectorHandover
-	6,  // 14: ampgrant.wire.v1.ConnectorHandover.first_reading:type_name -> ampgrant.wire.v1.SessionReading
-	6,  // 15: ampgrant.wire.v1.ConnectorHandover.former_reading:type_name -> ampgrant.wire.v1.SessionReading
-	12, // 16: ampgrant.wire.v1.ConnectorHandover.former_session:type_name -> ampgrant.wire.v1.SessionAccount
-	0,  // 17: ampgrant.wire.v1.EnergyQuery.kind:type_name -> ampgrant.wire.v1.EnergyQuery.Kind
-	21, // 18: ampgrant.wire.v1.EnergyQuery.token_labels:type_name -> ampgrant.wire.v1.EnergyQuery.TokenLabelsEntry
-	9,  // 19: ampgrant.wire.v1.EnergyPage.intervals:type_name -> ampgrant.wire.v1.EnergyInterval
-	8,  // 20: ampgrant.wire.v1.EnergyPage.sessions:type_name -> ampgrant.wire.v1.ChargingSession
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	7,  // 6: ampgrant.wire.v1.ConnectorReadings.idle_readings:type_name -> ampgrant.wire.v1.IdleReading
+	8,  // 7: ampgrant.wire.v1.ChargingSession.amount:type_name -> ampgrant.wire.v1.EnergyAmount
+	8,  // 8: ampgrant.wire.v1.EnergyInterval.amount:type_name -> ampgrant.wire.v1.EnergyAmount
+	13, // 9: ampgrant.wire.v1.ConnectorAccount.sessions:type_name -> ampgrant.wire.v1.SessionAccount
+	12, // 10: ampgrant.wire.v1.ConnectorAccount.first_idle:type_name -> ampgrant.wire.v1.IdleAccount
+	6,  // 11: ampgrant.wire.v1.SessionAccount.reading:type_name -> ampgrant.wire.v1.SessionReading
+	12, // 12: ampgrant.wire.v1.SessionAccount.idle:type_name -> ampgrant.wire.v1.IdleAccount
+	14, // 13: ampgrant.wire.v1.FormerReports.positions:type_name -> ampgrant.wire.v1.DepotAccount
+	17, // 14: ampgrant.wire.v1.ConnectorHandovers.handovers:type_name -> ampgrant.wire.v1.ConnectorHandover
+	6,  // 15: ampgrant.wire.v1.ConnectorHandover.first_reading:type_name -> ampgrant.wire.v1.SessionReading
+	6,  // 16: ampgrant.wire.v1.ConnectorHandover.former_reading:type_name -> ampgrant.wire.v1.SessionReading
+	13, // 17: ampgrant.wire.v1.ConnectorHandover.former_session:type_name -> ampgrant.wire.v1.SessionAccount
+	0,  // 18: ampgrant.wire.v1.EnergyQuery.kind:type_name -> ampgrant.wire.v1.EnergyQuery.Kind
+	22, // 19: ampgrant.wire.v1.EnergyQuery.token_labels:type_name -> ampgrant.wire.v1.EnergyQuery.TokenLabelsEntry
+	10, // 20: ampgrant.wire.v1.EnergyPage.intervals:type_name -> ampgrant.wire.v1.EnergyInterval
+	9,  // 21: ampgrant.wire.v1.EnergyPage.sessions:type_name -> ampgrant.wire.v1.ChargingSession
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_energy_proto_init() }
@@ -1811,7 +1881,7 @@ func file_ampgrant_wire_v1_energy_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_energy_proto_rawDesc), len(file_ampgrant_wire_v1_energy_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -141,6 +141,13 @@ func (m *ConnectorReadings) CloneVT() *ConnectorReadings {
 		}
 		r.Readings = tmpContainer
 	}
+	if rhs := m.IdleReadings; rhs != nil {
+		tmpContainer := make([]*IdleReading, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.IdleReadings = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -163,7 +170,6 @@ func (m *SessionReading) CloneVT() *SessionReading {
 	r.EnergyWh = m.EnergyWh
 	r.HasEnded = m.HasEnded
 	r.VehicleId = m.VehicleId
-	r.IsIdle = m.IsIdle
 	if rhs := m.StartRegisterWh; rhs != nil {
 		tmpVal := *rhs
 		r.StartRegisterWh = &tmpVal
@@ -176,6 +182,25 @@ func (m *SessionReading) CloneVT() *SessionReading {
 }
 
 func (m *SessionReading) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *IdleReading) CloneVT() *IdleReading {
+	if m == nil {
+		return (*IdleReading)(nil)
+	}
+	r := new(IdleReading)
+	r.LastSessionId = m.LastSessionId
+	r.UnixMicros = m.UnixMicros
+	r.RegisterWh = m.RegisterWh
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *IdleReading) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -707,6 +732,23 @@ func (this *ConnectorReadings) EqualVT(that *ConnectorReadings) bool {
 			}
 		}
 	}
+	if len(this.IdleReadings) != len(that.IdleReadings) {
+		return false
+	}
+	for i, vx := range this.IdleReadings {
+		vy := that.IdleReadings[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &IdleReading{}
+			}
+			if q == nil {
+				q = &IdleReading{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -744,14 +786,36 @@ func (this *SessionReading) EqualVT(that *SessionReading) bool {
 	if p, q := this.StartRegisterWh, that.StartRegisterWh; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
-	if this.IsIdle != that.IsIdle {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *SessionReading) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*SessionReading)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *IdleReading) EqualVT(that *IdleReading) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.LastSessionId != that.LastSessionId {
+		return false
+	}
+	if this.UnixMicros != that.UnixMicros {
+		return false
+	}
+	if this.RegisterWh != that.RegisterWh {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *IdleReading) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*IdleReading)
 	if !ok {
 		return false
 	}
@@ -1554,6 +1618,18 @@ func (m *ConnectorReadings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.IdleReadings) > 0 {
+		for iNdEx := len(m.IdleReadings) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.IdleReadings[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if len(m.Readings) > 0 {
 		for iNdEx := len(m.Readings) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Readings[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1616,16 +1692,6 @@ func (m *SessionReading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsIdle {
-		i--
-		if m.IsIdle {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x40
-	}
 	if m.StartRegisterWh != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.StartRegisterWh))
 		i--
@@ -1666,6 +1732,55 @@ func (m *SessionReading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.SessionId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SessionId))
+		i--
+		dAtA[i] = 0x9
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *IdleReading) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *IdleReading) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *IdleReading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RegisterWh != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RegisterWh))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.UnixMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMicros))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.LastSessionId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastSessionId))
 		i--
 		dAtA[i] = 0x9
 	}
@@ -2746,6 +2861,12 @@ func (m *ConnectorReadings) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.IdleReadings) > 0 {
+		for _, e := range m.IdleReadings {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2778,8 +2899,24 @@ func (m *SessionReading) SizeVT() (n int) {
 	if m.StartRegisterWh != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.StartRegisterWh))
 	}
-	if m.IsIdle {
-		n += 2
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *IdleReading) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.LastSessionId != 0 {
+		n += 9
+	}
+	if m.UnixMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixMicros))
+	}
+	if m.RegisterWh != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RegisterWh))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4025,6 +4162,40 @@ func (m *ConnectorReadings) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdleReadings", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IdleReadings = append(m.IdleReadings, &IdleReading{})
+			if err := m.IdleReadings[len(m.IdleReadings)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4215,11 +4386,72 @@ func (m *SessionReading) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StartRegisterWh = &v
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsIdle", wireType)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
 			}
-			var v int
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *IdleReading) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: IdleReading: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: IdleReading: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastSessionId", wireType)
+			}
+			m.LastSessionId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastSessionId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnixMicros", wireType)
+			}
+			m.UnixMicros = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4229,12 +4461,30 @@ func (m *SessionReading) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.UnixMicros |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.IsIdle = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RegisterWh", wireType)
+			}
+			m.RegisterWh = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RegisterWh |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -107,7 +107,12 @@ func (c *Collector) takeReadings(report *wire.EnergyReport, includesLatest bool)
 			}
 			readings := &wire.ConnectorReadings{ChargerId: source.id, ConnectorId: target.id, MaxWatts: source.maxWatts}
 			for _, queued := range target.queued {
-				readings.Readings = append(readings.Readings, c.encodeReading(queued, report.UnixMicros))
+				if encoded := c.encodeReading(queued, report.UnixMicros); queued.isIdle {
+					idle := &wire.IdleReading{LastSessionId: encoded.SessionId, UnixMicros: encoded.UnixMicros, RegisterWh: queued.startRegisterWh}
+					readings.IdleReadings = append(readings.IdleReadings, idle)
+				} else {
+					readings.Readings = append(readings.Readings, encoded)
+				}
 			}
 			report.Connectors, target.queued = append(report.Connectors, readings), nil
 		}
@@ -117,7 +122,7 @@ func (c *Collector) takeReadings(report *wire.EnergyReport, includesLatest bool)
 func (c *Collector) encodeReading(source reading, maxUnixMicros int64) *wire.SessionReading {
 	encoded := &wire.SessionReading{
 		SessionId: source.sessionID, UnixMicros: max(min(c.convertInstant(source.takenAt), maxUnixMicros), 0),
-		EnergyWh: source.energyWh, HasEnded: source.hasEnded, VehicleId: source.vehicleID, IsIdle: source.isIdle,
+		EnergyWh: source.energyWh, HasEnded: source.hasEnded, VehicleId: source.vehicleID,
 	}
 	if source.start != unit.DistantPast {
 		encoded.Start = max(min(c.convertInstant(source.start), encoded.UnixMicros), 0)

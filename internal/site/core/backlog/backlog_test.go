@@ -39,11 +39,11 @@ func newSessionReport(epoch, number uint64) *wire.RecordCommand {
 func applyBatch(t require.TestingT, store *kv.Memory, batch *Batch) {
 	readings, events := batch.MergeReports()
 	if events != nil {
-		require.NoError(t, eventlog.Apply(store, eventlog.DefaultRetention, events))
+		require.NoError(t, eventlog.Apply(store, wire.Version, eventlog.DefaultRetention, events))
 	}
 	if readings != nil {
 		require.NoError(t, energy.Validate(readings))
-		require.NoError(t, energy.Apply(store, energy.DefaultRetention, readings))
+		require.NoError(t, energy.Apply(store, wire.Version, energy.DefaultRetention, readings))
 	}
 }
 

@@ -116,6 +116,9 @@ func clampDates(energy *wire.EnergyReport, events *wire.EventReport, nowUnixMicr
 		for _, reading := range connector.Readings {
 			reading.Start, reading.UnixMicros = min(reading.Start, nowUnixMicros), min(reading.UnixMicros, nowUnixMicros)
 		}
+		for _, reading := range connector.IdleReadings {
+			reading.UnixMicros = min(reading.UnixMicros, nowUnixMicros)
+		}
 	}
 }
 
@@ -130,6 +133,7 @@ func mergeConnectors(connectors []*wire.ConnectorReadings) (merged []*wire.Conne
 		key := connectorKey{connector.ChargerId, connector.ConnectorId}
 		if first := firstByKey[key]; first != nil {
 			first.MaxWatts, first.Readings = connector.MaxWatts, append(first.Readings, connector.Readings...)
+			first.IdleReadings = append(first.IdleReadings, connector.IdleReadings...)
 		} else {
 			firstByKey[key], merged = connector, append(merged, connector)
 		}

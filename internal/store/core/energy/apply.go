@@ -12,16 +12,17 @@ import (
 // application is the state of one call of Apply.
 type application struct {
 	store               kv.Writer
+	formatVersion       uint32
 	report              *wire.EnergyReport
 	sessions, intervals table
 	// additions has what the report adds to each interval, by its start.
 	additions map[int64]*wire.EnergyInterval
 }
 
-// Apply applies a valid report. After an error, store may hold a part of it.
-func Apply(store kv.Writer, retention Retention, report *wire.EnergyReport) error {
+// Apply applies a valid report of an entry with formatVersion. After an error, store may hold a part of it.
+func Apply(store kv.Writer, formatVersion uint32, retention Retention, report *wire.EnergyReport) error {
 	a := &application{
-		store: store, report: report, additions: map[int64]*wire.EnergyInterval{},
+		store: store, formatVersion: formatVersion, report: report, additions: map[int64]*wire.EnergyInterval{},
 		sessions: table{store: store, prefix: sessionPrefix}, intervals: table{store: store, prefix: intervalPrefix},
 	}
 	isRepeated, err := a.updateDepot()
@@ -50,7 +51,7 @@ func Apply(store kv.Writer, retention Retention, report *wire.EnergyReport) erro
 
 // updateDepot saves the report's position, and its context unless a later owner has reported.
 func (a *application) updateDepot() (isRepeated bool, err error) {
-	order, err := reportorder.RecordReport(a.store, reportorder.Prefixes{Latest: depotPrefix, Former: formerPrefix}, a.report)
+	order, err := reportorder.RecordReport(a.store, a.formatVersion, reportorder.Prefixes{Latest: depotPrefix, Former: formerPrefix}, a.report)
 	if err != nil || order != reportorder.Latest {
 		return order == reportorder.Repeated, err
 	}

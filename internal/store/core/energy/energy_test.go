@@ -48,8 +48,11 @@ func addRegister(reading *wire.SessionReading, startRegisterWh int64) *wire.Sess
 	return reading
 }
 
-func newIdleReading(lastSessionID uint64, minute int, registerWh int64) *wire.SessionReading {
-	return &wire.SessionReading{SessionId: lastSessionID, UnixMicros: getMicros(minute), StartRegisterWh: &registerWh, HasEnded: true, IsIdle: true}
+// sendIdleReading sends the register after lastSession, with that session's reading.
+func (f *fixture) sendIdleReading(minute int, lastSession *wire.SessionReading, registerWh int64) {
+	report := f.buildReport(minute, markEnded(lastSession))
+	report.Connectors[0].IdleReadings = []*wire.IdleReading{{LastSessionId: lastSession.SessionId, UnixMicros: getMicros(minute), RegisterWh: registerWh}}
+	f.applyReport(report)
 }
 
 func (f *fixture) buildReport(minute int, readings ...*wire.SessionReading) *wire.EnergyReport {
@@ -62,7 +65,7 @@ func (f *fixture) buildReport(minute int, readings ...*wire.SessionReading) *wir
 func (f *fixture) applyReport(report *wire.EnergyReport) {
 	f.Helper()
 	require.NoError(f, Validate(report))
-	require.NoError(f, Apply(&f.store, f.retention, report))
+	require.NoError(f, Apply(&f.store, wire.Version, f.retention, report))
 }
 
 func (f *fixture) sendReadings(minute int, readings ...*wire.SessionReading) {
@@ -212,7 +215,7 @@ func TestIdleRegisterCountsEachLaterSessionOnce(t *testing.T) {
 	// A session of 700 Wh precedes the register. Each later one has 1,000 Wh, and the first of them is not reported in time.
 	for _, laterCount := range []int{1, 3, 2 * wire.MaxRepeatedSessionCount} {
 		f := newFixture(t)
-		f.sendReadings(20, markEnded(newReading(100, 10, 20, 700)), newIdleReading(100, 20, 50_000))
+		f.sendIdleReading(20, newReading(100, 10, 20, 700), 50_000)
 		newLaterReading := func(number int) *wire.SessionReading {
 			return markEnded(newReading(uint64(number), 30*number, 30*number+20, 1000))
 		}
@@ -233,11 +236,11 @@ func TestIdleRegisterCountsEachLaterSessionOnce(t *testing.T) {
 func TestIdleRegisterAccountsForTheEndOfAnEarlierSession(t *testing.T) {
 	f := newFixture(t)
 	f.sendReadings(10, addRegister(newReading(1, 0, 10, 260), 50_000))
-	f.sendReadings(60, markEnded(newReading(2, 30, 40, 1000)), newIdleReading(2, 60, 51_800))
+	f.sendIdleReading(60, newReading(2, 30, 40, 1000), 51_800)
 	assert.EqualValues(t, 1800, f.sumIntervalWh())
 
 	// A former owner reports that end, and the next one gets an outdated Status.
-	f.sendReadings(70, markEnded(newReading(1, 0, 20, 800)), newIdleReading(1, 70, 50_800))
+	f.sendIdleReading(70, newReading(1, 0, 20, 800), 50_800)
 	f.sendReadings(90, addRegister(newReading(3, 80, 90, 500), 51_800))
 	assert.EqualValues(t, 2300, f.sumIntervalWh())
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // Only their order separates sessions without an id. So the store remembers the readings on both sides of each change of the owner,
@@ -49,10 +50,10 @@ func (u *connectorUpdate) updateHandovers(update func(*wire.ConnectorHandovers) 
 
 // applyOwnerChange precedes the report's readings and the update of the account's position.
 func (u *connectorUpdate) applyOwnerChange() error {
-	if u.report.Epoch == u.account.Epoch {
+	if u.report.Epoch == u.account.Epoch || migrate.NoLateReports.AppliesTo(u.formatVersion) {
 		return nil
 	}
-	unidentified := slices.DeleteFunc(slices.Clone(u.connector.Readings), func(reading *wire.SessionReading) bool { return reading.IsIdle || reading.SessionId != 0 })
+	unidentified := slices.DeleteFunc(slices.Clone(u.connector.Readings), func(reading *wire.SessionReading) bool { return reading.SessionId != 0 })
 	switch {
 	case len(unidentified) == 0:
 		return nil

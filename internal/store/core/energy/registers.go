@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // A connector's register is known at the start of a session, or while it is idle after one. What it has risen between two
@@ -12,19 +13,38 @@ import (
 // maxDatingError allows for a Status that has waited in a gateway, which its owner dates by its arrival.
 const maxDatingError = 2 * time.Minute
 
-// applyIdleReading keeps the first register after the latest session. One that follows another session is outdated.
-func (u *connectorUpdate) applyIdleReading(reading *wire.SessionReading) error {
-	latest, count := u.getLatest(), len(u.account.Sessions)
-	idle := &wire.IdleAccount{UnixMicros: reading.UnixMicros, RegisterWh: reading.GetStartRegisterWh()}
-	switch {
-	case u.findIdleBefore(count) != nil:
-	case latest == nil && reading.SessionId == 0:
-		u.account.FirstIdle = idle
-	case reading.SessionId != 0 && reading.SessionId == latest.GetReading().GetSessionId():
-		u.settleSessions(count, idle.RegisterWh, latest.Reading.UnixMicros)
-		latest.Idle = idle
+// groupIdleReadings returns the connector's idle readings by the count of the session readings that precede them.
+func (u *connectorUpdate) groupIdleReadings() map[int][]*wire.IdleReading {
+	if len(u.connector.IdleReadings) == 0 || migrate.NoIdleRegisters.AppliesTo(u.formatVersion) {
+		return nil
 	}
-	return nil
+	precedingCounts, groups := map[uint64]int{}, map[int][]*wire.IdleReading{}
+	for index, reading := range u.connector.Readings {
+		if reading.SessionId != 0 {
+			precedingCounts[reading.SessionId] = index + 1
+		}
+	}
+	for _, reading := range u.connector.IdleReadings {
+		count := precedingCounts[reading.LastSessionId]
+		groups[count] = append(groups[count], reading)
+	}
+	return groups
+}
+
+// applyIdleReadings keeps the first register after the latest session. One that follows another session is outdated.
+func (u *connectorUpdate) applyIdleReadings(readings []*wire.IdleReading) {
+	latest, count := u.getLatest(), len(u.account.Sessions)
+	for _, reading := range readings {
+		idle := &wire.IdleAccount{UnixMicros: reading.UnixMicros, RegisterWh: reading.RegisterWh}
+		switch {
+		case u.findIdleBefore(count) != nil:
+		case latest == nil && reading.LastSessionId == 0:
+			u.account.FirstIdle = idle
+		case reading.LastSessionId != 0 && reading.LastSessionId == latest.GetReading().GetSessionId():
+			u.settleSessions(count, idle.RegisterWh, latest.Reading.UnixMicros)
+			latest.Idle = idle
+		}
+	}
 }
 
 // findIdleBefore returns the register directly before the session at index, or nil.
@@ -68,6 +88,9 @@ func (u *connectorUpdate) settleSessions(endIndex int, registerWh, end int64) {
 	}
 	// A register that has fallen, or risen by more than the charger can draw, is that of another meter.
 	duration := time.Duration(max(end-previousAt, 0))*time.Microsecond + maxDatingError
+	if migrate.NoIdleRegisters.AppliesTo(u.formatVersion) {
+		duration = time.Duration(max(end-start, 0)) * time.Microsecond
+	}
 	if missedWh < 0 || float64(missedWh) > float64(u.connector.MaxWatts)*duration.Hours() {
 		return
 	}

@@ -30,16 +30,17 @@ func (a *application) applyConnector(connector *wire.ConnectorReadings) error {
 	if !u.isOvertaken {
 		u.account.Epoch, u.account.ReportNumber = a.report.Epoch, a.report.Number
 	}
-	for _, reading := range connector.Readings {
+	idleReadings := u.groupIdleReadings()
+	u.applyIdleReadings(idleReadings[0])
+	for index, reading := range connector.Readings {
 		apply := u.applyIdentifiedReading
-		if reading.IsIdle {
-			apply = u.applyIdleReading
-		} else if reading.SessionId == 0 {
+		if reading.SessionId == 0 {
 			apply = u.applyUnidentifiedReading
 		}
 		if err := apply(reading); err != nil {
 			return err
 		}
+		u.applyIdleReadings(idleReadings[index+1])
 	}
 	_, err := kv.WriteMessage(a.store, key, u.account)
 	return err

@@ -51,6 +51,11 @@ func Validate(report *wire.EnergyReport) error {
 				return fmt.Errorf("readings[%d] of charger %s has a time or an energy that is out of range", index, connector.ChargerId)
 			}
 		}
+		for index, reading := range connector.IdleReadings {
+			if !isInRange(reading.UnixMicros) {
+				return fmt.Errorf("idle_readings[%d] of charger %s has a time that is out of range", index, connector.ChargerId)
+			}
+		}
 	}
 	return nil
 }

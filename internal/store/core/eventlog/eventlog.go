@@ -15,6 +15,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 	"github.com/veltra-depots/ampgrant/internal/store/core/reportorder"
 )
 
@@ -59,20 +60,22 @@ func Validate(report *wire.EventReport) error {
 
 // application is the state of one call of Apply.
 type application struct {
-	store  kv.Writer
-	report *wire.EventReport
-	log    *wire.EventLog
+	store            kv.Writer
+	report           *wire.EventReport
+	log              *wire.EventLog
+	takesLateReports bool
 	// isLate is set if a later owner has reported, and hasDroppedChange once that has superseded a change in this report.
 	isLate, hasDroppedChange bool
 }
 
-// Apply applies a valid report. After an error, store may hold a part of it.
-func Apply(store kv.Writer, retention Retention, report *wire.EventReport) error {
-	order, err := reportorder.RecordReport(store, reportorder.Prefixes{Latest: depotPrefix, Former: formerPrefix}, report)
-	if err != nil || order == reportorder.Repeated {
+// Apply applies a valid report of an entry with formatVersion. After an error, store may hold a part of it.
+func Apply(store kv.Writer, formatVersion uint32, retention Retention, report *wire.EventReport) error {
+	order, err := reportorder.RecordReport(store, formatVersion, reportorder.Prefixes{Latest: depotPrefix, Former: formerPrefix}, report)
+	takesLateReports := !migrate.NoLateReports.AppliesTo(formatVersion)
+	if err != nil || order == reportorder.Repeated || order != reportorder.Latest && !takesLateReports {
 		return err
 	}
-	a := &application{store: store, report: report, log: &wire.EventLog{}, isLate: order != reportorder.Latest}
+	a := &application{store: store, report: report, log: &wire.EventLog{}, takesLateReports: takesLateReports, isLate: order != reportorder.Latest}
 	if _, err := kv.ReadMessage(store, []byte(logKey), a.log); err != nil {
 		return err
 	}
@@ -118,7 +121,8 @@ func isOfCharger(kind wire.DepotEvent_Kind) bool {
 
 func (a *application) updateSubject(event *wire.DepotEvent) error {
 	key, stored := buildSubjectKey(a.report.DepotId, event), &wire.DepotEvent{}
-	if _, err := kv.ReadMessage(a.store, key, stored); err != nil || event.State == "" && stored.State == "" && !isOfCharger(event.Kind) {
+	storesNormalState := a.takesLateReports && isOfCharger(event.Kind)
+	if _, err := kv.ReadMessage(a.store, key, stored); err != nil || event.State == "" && stored.State == "" && !storesNormalState {
 		return err
 	}
 	if a.isLate && (stored.Epoch > a.report.Epoch || !isOfCharger(event.Kind)) {
@@ -130,7 +134,7 @@ func (a *application) updateSubject(event *wire.DepotEvent) error {
 			return err
 		}
 	}
-	if event.State == "" && !isOfCharger(event.Kind) {
+	if event.State == "" && !storesNormalState {
 		return a.store.Delete(key)
 	}
 	event.Epoch = a.report.Epoch

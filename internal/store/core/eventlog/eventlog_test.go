@@ -32,7 +32,7 @@ func (f *fixture) sendStates(events ...*wire.DepotEvent) {
 	}
 	f.report.Number, f.report.Events = f.report.Number+1, events
 	require.NoError(f, Validate(f.report))
-	require.NoError(f, Apply(&f.store, f.retention, f.report))
+	require.NoError(f, Apply(&f.store, wire.Version, f.retention, f.report))
 }
 
 func (f *fixture) readPage(query *wire.EventQuery) *wire.EventPage {
@@ -73,8 +73,8 @@ func TestNewOwnerRepeatsNoEvent(t *testing.T) {
 		&wire.DepotEvent{Kind: wire.DepotEvent_KIND_RISK, CompletesKind: true})
 	assert.Equal(t, []string{"b plugged> van-2", "c plugged> van-3", "c >plugged van-4", "y short>"}, f.takeEvents())
 
-	require.NoError(t, Apply(&f.store, f.retention, delayed))
-	require.NoError(t, Apply(&f.store, f.retention, f.report))
+	require.NoError(t, Apply(&f.store, wire.Version, f.retention, delayed))
+	require.NoError(t, Apply(&f.store, wire.Version, f.retention, f.report))
 	assert.Empty(t, f.takeEvents())
 }
 
@@ -90,12 +90,12 @@ func TestLateReportCountsForTheChargersThatNoSuccessorHasReported(t *testing.T) 
 
 	f.report = former
 	f.sendStates(newPlug("stays", "", 0, ""), newPlug("stays", "plugged", 2, "van-2"), newPlug("moves", "", 0, ""), &wire.DepotEvent{Kind: wire.DepotEvent_KIND_RISK, CompletesKind: true})
-	require.NoError(t, Apply(&f.store, f.retention, former))
+	require.NoError(t, Apply(&f.store, wire.Version, f.retention, former))
 	assert.Equal(t, []string{"stays plugged> van-1", "stays >plugged van-2"}, f.takeEvents())
 
 	for _, superseded := range []*wire.DepotEvent{newPlug("moves", "plugged", 3, "van-3"), newRisk("y")} {
 		f.sendStates(superseded)
-		require.NoError(t, Apply(&f.store, f.retention, former))
+		require.NoError(t, Apply(&f.store, wire.Version, f.retention, former))
 		assert.Equal(t, []string{"gap"}, f.takeEvents())
 	}
 

@@ -87,9 +87,9 @@ func Apply(store kv.Writer, entry *wire.RecordEntry) (Effects, error) {
 			billingEffects, err = outbox.Apply(store, environment, billing)
 			effects.Results[index], effects.Billing = billingEffects.Result, append(effects.Billing, billingEffects)
 		} else if report := command.GetEnergy(); report != nil {
-			effects.Results[index], err = &wire.RecordResult{}, energy.Apply(store, energy.DefaultRetention, report)
+			effects.Results[index], err = &wire.RecordResult{}, energy.Apply(store, entry.FormatVersion, energy.DefaultRetention, report)
 		} else if report := command.GetEvents(); report != nil {
-			effects.Results[index], err = &wire.RecordResult{}, eventlog.Apply(store, eventlog.DefaultRetention, report)
+			effects.Results[index], err = &wire.RecordResult{}, eventlog.Apply(store, entry.FormatVersion, eventlog.DefaultRetention, report)
 		} else {
 			err = Validate(command)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // MaxFormerEpochCount is part of the format: all members must apply the same.
@@ -40,17 +41,21 @@ type Report interface {
 }
 
 // RecordReport returns the order of report, which is Repeated from then on unless it is Unknown.
-func RecordReport(store kv.Writer, prefixes Prefixes, report Report) (Order, error) {
+func RecordReport(store kv.Writer, formatVersion uint32, prefixes Prefixes, report Report) (Order, error) {
 	key, latest := []byte(prefixes.Latest+report.GetDepotId()), &wire.DepotAccount{}
 	next := &wire.DepotAccount{Epoch: report.GetEpoch(), Number: report.GetNumber()}
 	if _, err := kv.ReadMessage(store, key, latest); err != nil || next.Epoch == latest.Epoch && next.Number <= latest.Number {
 		return Repeated, err
 	}
 	formerKey := []byte(prefixes.Former + report.GetDepotId())
-	if next.Epoch < latest.Epoch {
+	switch {
+	case migrate.NoLateReports.AppliesTo(formatVersion):
+		if next.Epoch < latest.Epoch {
+			return Unknown, nil
+		}
+	case next.Epoch < latest.Epoch:
 		return recordFormerReport(store, formerKey, next)
-	}
-	if next.Epoch > latest.Epoch && latest.Epoch != 0 {
+	case next.Epoch > latest.Epoch && latest.Epoch != 0:
 		if _, err := recordFormerReport(store, formerKey, latest); err != nil {
 			return Repeated, err
 		}

@@ -13,7 +13,7 @@ import (
 func TestEachReportIsNewOnce(t *testing.T) {
 	store := &kv.Memory{}
 	recordReport := func(depotID string, epoch, number uint64) Order {
-		order, err := RecordReport(store, Prefixes{"l", "f"}, &wire.EventReport{DepotId: depotID, Epoch: epoch, Number: number})
+		order, err := RecordReport(store, wire.Version, Prefixes{"l", "f"}, &wire.EventReport{DepotId: depotID, Epoch: epoch, Number: number})
 		require.NoError(t, err)
 		return order
 	}
