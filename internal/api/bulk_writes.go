@@ -27,7 +27,7 @@ const bulkOperationID = "write-rules-in-bulk"
 func (s *server) registerBulkOperation(r *router) {
 	register(r, operation{
 		id: bulkOperationID, route: "POST /v1/rules:bulk", summary: "Put and delete rules independently, with a result for each",
-		access: accessWriter, bodyType: reflect.TypeFor[[]client.BulkWrite](), maxBodyBytes: client.MaxBulkBytes,
+		access: accessWriter, bodyType: reflect.TypeFor[[]client.BulkWrite](), maxBodyBytes: client.MaxBulkBytes, isCheckedByStore: true,
 	}, s.writeRulesInBulk)
 }
 

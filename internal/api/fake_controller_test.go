@@ -32,6 +32,7 @@ type fakeController struct {
 	// isPaused makes calls wait until they are cancelled.
 	isPaused          atomic.Bool
 	callCount         atomic.Int64
+	estimateCount     atomic.Int64
 	confirmationAgeMs atomic.Int64
 	// omittedRuleCount is the number of rules that only StreamDepot sends. It fails before the last unsentRuleCount.
 	omittedRuleCount, unsentRuleCount atomic.Uint32
@@ -134,4 +135,9 @@ func (c *fakeController) Preview(_ context.Context, request *wire.PreviewRequest
 		}
 	}
 	return response, nil
+}
+
+func (c *fakeController) EstimateBaseLoad(_ context.Context, request *wire.EstimateBaseLoadRequest) (*wire.BaseLoadEstimate, error) {
+	c.estimateCount.Add(1)
+	return &wire.BaseLoadEstimate{Amps: request.Reading.Amps}, nil
 }

@@ -22,6 +22,7 @@ func (s *server) registerMeterOperations(r *router) {
 	register(r, operation{
 		id: "put-base-load", route: "PUT /v1/depots/{id}/circuits/{circuit}/base-load",
 		summary: "Report what loads other than chargers draw on a circuit", access: accessMeter, bodyType: reflect.TypeFor[client.Reading](),
+		isCheckedByStore: true,
 	}, s.putBaseLoad)
 	register(r, operation{
 		id: "reset-base-load", route: "DELETE /v1/depots/{id}/circuits/{circuit}/base-load",
@@ -102,6 +103,9 @@ func (s *server) estimateBaseLoad(ctx context.Context, caller *wire.Token, reque
 	reading := request.Reading
 	if !token.CanReportBaseLoad(caller.Role) {
 		return newFieldProblem(http.StatusForbidden, "token", caller.Id, "has the role %s; a reading needs the role meter, safety or admin", caller.Role)
+	}
+	if refusal := s.lease.requireLease(ctx); refusal != nil {
+		return refusal
 	}
 	if err := cmp.Or(reading.Validate(), s.checkDepotExists(ctx, caller, reading.DepotId)); err != nil {
 		return err

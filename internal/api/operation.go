@@ -76,6 +76,9 @@ type operation struct {
 	// fileType documents the content type of a response that is not JSON.
 	fileType     string
 	outageAccess outageAccess
+	// isCheckedByStore exempts an urgent write from the token lease. Its handler must use nothing
+	// of the directory or the controllers before the store has accepted the caller's token.
+	isCheckedByStore bool
 	// isConditional is set by register if the input embeds VersionParameters.
 	isConditional bool
 }
@@ -228,7 +231,7 @@ func (s *server) identifyCaller(request *http.Request, op *operation) (*wire.Tok
 	if pki.IsStatusToken(bearer) {
 		return s.authenticateStatusToken(bearer, op)
 	}
-	if isRead(request) && bearer != "" {
+	if !op.isCheckedByStore && bearer != "" {
 		if refusal := s.lease.requireLease(request.Context()); refusal != nil {
 			return nil, refusal
 		}

@@ -56,5 +56,5 @@ func (s *server) createPasswords(ctx context.Context, caller *wire.Token, input 
 
 func (s *server) deletePassword(ctx context.Context, caller *wire.Token, input *actionInput) (*output[client.WriteResult], error) {
 	batch := &wire.PasswordBatch{Passwords: []*wire.ChargerPassword{{ChargerId: input.ID}}}
-	return s.applyWrite(ctx, caller, input.WriteParameters, &wire.Write{Change: &wire.Write_Passwords{Passwords: batch}})
+	return s.applyChargerWrite(ctx, caller, input, &wire.Write{Change: &wire.Write_Passwords{Passwords: batch}})
 }

@@ -24,11 +24,9 @@ var statesBySeverity = []client.ReadinessState{client.ReadinessShort, client.Rea
 func (s *server) registerReadinessOperations(r *router) {
 	register(r, operation{
 		id: "get-depot-readiness", route: "GET /v1/depots/{id}/readiness", summary: "Forecast each vehicle's energy at departure, and the depot's load",
-		outageAccess: outageAccessAfterLeader,
 	}, s.getDepotReadiness)
 	register(r, operation{
 		id: "get-fleet-readiness", route: "GET /v1/readiness", summary: "List the vehicles of all depots that will be short, the worst first",
-		outageAccess: outageAccessAfterLeader,
 	}, s.getFleetReadiness)
 }
 

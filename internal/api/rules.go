@@ -17,12 +17,12 @@ const (
 func (s *server) registerRuleOperations(r *router) {
 	register(r, operation{
 		id: putRuleOperationID, route: "PUT /v1/rules/{id}", summary: "Create or replace a rule",
-		access: accessWriter, bodyType: reflect.TypeFor[ruleBody](), canWait: true,
+		access: accessWriter, bodyType: reflect.TypeFor[ruleBody](), canWait: true, isCheckedByStore: true,
 	}, s.putRule)
-	register(r, operation{id: deleteRuleOperationID, route: "DELETE /v1/rules/{id}", summary: "Delete a rule", access: accessWriter}, s.deleteRule)
+	register(r, operation{id: deleteRuleOperationID, route: "DELETE /v1/rules/{id}", summary: "Delete a rule", access: accessWriter, isCheckedByStore: true}, s.deleteRule)
 	register(r, operation{
 		id: "apply-rule-batch", route: "POST /v1/rules:batch", summary: "Put and delete rules atomically",
-		access: accessWriter, bodyType: reflect.TypeFor[client.RuleBatch](), maxBodyBytes: largeBodyBytes,
+		access: accessWriter, bodyType: reflect.TypeFor[client.RuleBatch](), maxBodyBytes: largeBodyBytes, isCheckedByStore: true,
 	}, s.applyRuleBatch)
 	s.registerBulkOperation(r)
 	register(r, operation{id: "get-rule", route: "GET /v1/rules/{id}", summary: "Get a rule", isLookup: true}, s.getRule)

@@ -12,6 +12,7 @@ import (
 	"github.com/cenkalti/backoff/v5"
 	"github.com/danielgtaylor/huma/v2"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
 	"github.com/veltra-depots/ampgrant/pkg/client"
@@ -31,6 +32,9 @@ func (s *server) registerSiteOperations(r *router) {
 
 // closeSite refuses an attestation that the store can see to be false.
 func (s *server) closeSite(ctx context.Context, caller *wire.Token, input *actionInput) (*output[client.WriteResult], error) {
+	if err := topology.ValidateID("id", input.ID); err != nil {
+		return nil, err
+	}
 	entry := s.directory.getLatest().depots[input.ID]
 	if entry.GetIsDelegated() && entry.Owner != "" && entry.Outage == nil && caller.CanAccessDepot(entry.Id, entry.Labels) {
 		return nil, newFieldProblem(http.StatusConflict, "id", input.ID,

@@ -20,8 +20,8 @@ const (
 	revocationPollInterval = 10 * time.Millisecond
 )
 
-// tokenLease is this node's right to answer reads by its directory's tokens. A write needs
-// none, because the store checks its token. See journal/revocation.md.
+// tokenLease is this node's right to answer by its directory's tokens. An operation with
+// isCheckedByStore needs none. See journal/revocation.md.
 type tokenLease struct {
 	store     storeClient
 	directory *directoryCache
@@ -69,7 +69,7 @@ func (l *tokenLease) runRenewals(ctx context.Context) {
 	}
 }
 
-// requireLease precedes the lookup of a reader's token.
+// requireLease precedes the lookup of a caller's token.
 func (l *tokenLease) requireLease(ctx context.Context) *problem {
 	if l.isValid() {
 		return nil

@@ -90,6 +90,9 @@ func validateTokenExpiry(expiresAt *time.Time) error {
 }
 
 func (s *server) revokeToken(ctx context.Context, caller *wire.Token, input *actionInput) (*output[client.WriteResult], error) {
+	if err := token.ValidateID("id", input.ID); err != nil {
+		return nil, err
+	}
 	response, err := s.applyWrite(ctx, caller, input.WriteParameters, &wire.Write{Change: &wire.Write_RevokeTokenId{RevokeTokenId: input.ID}})
 	if err == nil && !input.DryRun {
 		s.lease.completeRevocation(ctx, &response.Body)

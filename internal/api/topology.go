@@ -185,20 +185,28 @@ func (s *server) changeTopology(ctx context.Context, caller *wire.Token, paramet
 	return &output[client.WriteResult]{client.WriteResult{Version: result.Version, DryRun: parameters.DryRun, Notices: describeOmittedFields(result.OmittedFields)}}, nil
 }
 
-// actionInput is the input of a write that consists of an id.
+// actionInput is the input of a write that consists of an id. Its handler validates the id as its creation does.
 type actionInput struct {
-	ID string `path:"id" pattern:"^[A-Za-z0-9._:*#+-]{1,128}$" patternDescription:"an id"`
+	ID string `path:"id"`
 	WriteParameters
 }
 
+// applyChargerWrite submits write, which changes the charger that input names.
+func (s *server) applyChargerWrite(ctx context.Context, caller *wire.Token, input *actionInput, write *wire.Write) (*output[client.WriteResult], error) {
+	if err := topology.ValidateChargerID("id", input.ID); err != nil {
+		return nil, err
+	}
+	return s.applyWrite(ctx, caller, input.WriteParameters, write)
+}
+
 func (s *server) retireCharger(ctx context.Context, caller *wire.Token, input *actionInput) (*output[client.WriteResult], error) {
-	return s.applyWrite(ctx, caller, input.WriteParameters, &wire.Write{Change: &wire.Write_RetireChargerId{RetireChargerId: input.ID}})
+	return s.applyChargerWrite(ctx, caller, input, &wire.Write{Change: &wire.Write_RetireChargerId{RetireChargerId: input.ID}})
 }
 
 func (s *server) isolateCharger(ctx context.Context, caller *wire.Token, input *actionInput) (*output[client.WriteResult], error) {
-	return s.applyWrite(ctx, caller, input.WriteParameters, &wire.Write{Change: &wire.Write_IsolateChargerId{IsolateChargerId: input.ID}})
+	return s.applyChargerWrite(ctx, caller, input, &wire.Write{Change: &wire.Write_IsolateChargerId{IsolateChargerId: input.ID}})
 }
 
 func (s *server) resetCharger(ctx context.Context, caller *wire.Token, input *actionInput) (*output[client.WriteResult], error) {
-	return s.applyWrite(ctx, caller, input.WriteParameters, &wire.Write{Change: &wire.Write_ResetChargerId{ResetChargerId: input.ID}})
+	return s.applyChargerWrite(ctx, caller, input, &wire.Write{Change: &wire.Write_ResetChargerId{ResetChargerId: input.ID}})
 }

@@ -8,9 +8,11 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
+	"regexp"
 	"strings"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
@@ -26,6 +28,21 @@ const (
 
 // PersonSeparator follows the person's name in the id of a token from a single sign-on. No other id has it.
 const PersonSeparator = "~"
+
+var personalIDPattern = regexp.MustCompile(`^[!-~]{1,110}` + PersonSeparator + `[a-z0-9]{1,16}$`)
+
+// IsPersonalID reports whether id is valid for a token from a single sign-on.
+func IsPersonalID(id string) bool {
+	return personalIDPattern.MatchString(id)
+}
+
+// ValidateID accepts the id of every token that can exist. The error names field.
+func ValidateID(field, id string) error {
+	if IsPersonalID(id) {
+		return nil
+	}
+	return topology.ValidateID(field, id)
+}
 
 // Roles lists every role, the most privileged first.
 var Roles = []string{RoleAdmin, RoleSafety, RoleUtility, RoleOperator, RoleMeter, RoleViewer}

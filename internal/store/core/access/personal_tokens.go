@@ -2,7 +2,6 @@ package access
 
 import (
 	"cmp"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -23,13 +22,11 @@ const (
 	maxGroupBytes      = 256
 )
 
-var personalIDPattern = regexp.MustCompile(`^[!-~]{1,110}` + token.PersonSeparator + `[a-z0-9]{1,16}$`)
-
 func validateSignOnFields(created *wire.Token) error {
 	switch {
 	case len(created.Group) > maxGroupBytes:
 		return invalid.Errorf("group", len(created.Group), "exceeds the limit of %d bytes", maxGroupBytes)
-	case created.IsPersonal() && (!personalIDPattern.MatchString(created.Id) || created.ExpiresUnixMicros == 0 || created.Group != ""):
+	case created.IsPersonal() && (!token.IsPersonalID(created.Id) || created.ExpiresUnixMicros == 0 || created.Group != ""):
 		return invalid.Errorf("id", created.Id, "must be that of a person, whose token expires")
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/access"
 	"github.com/veltra-depots/ampgrant/internal/store/core/fleet"
@@ -107,9 +108,9 @@ func checkWrite(write *wire.Write) *wire.Refusal {
 	case *wire.Write_RevokeKeyId:
 		return refusals.ConvertError(access.ValidateKeyID(change.RevokeKeyId))
 	case *wire.Write_EnableTokens:
-		return refusals.ConvertError(validateSelection(change.EnableTokens))
+		return refusals.ConvertError(validateSelection(change.EnableTokens, token.ValidateID))
 	case *wire.Write_AttestDepots:
-		return refusals.ConvertError(validateSelection(change.AttestDepots))
+		return refusals.ConvertError(validateSelection(change.AttestDepots, topology.ValidateID))
 	case nil:
 		return refusals.ConvertError(errNoChange)
 	default:

@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
-	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/access"
 	"github.com/veltra-depots/ampgrant/internal/store/core/fleet"
@@ -295,12 +294,12 @@ func (s *State) findBlockedDepots() map[string]bool {
 	return isBlocked
 }
 
-func validateSelection(selection *wire.IdSelection) error {
+func validateSelection(selection *wire.IdSelection, validateID func(field, id string) error) error {
 	if selection.GetAll() == (len(selection.GetIds()) > 0) {
 		return invalid.Errorf("ids", len(selection.GetIds()), "must have an element unless all is set, and none if it is")
 	}
 	for _, id := range selection.Ids {
-		if err := topology.ValidateChargerID("ids", id); err != nil {
+		if err := validateID("ids", id); err != nil {
 			return err
 		}
 	}
