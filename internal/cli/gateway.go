@@ -81,6 +81,7 @@ func (o *gatewayOptions) prepare(ctx context.Context, localNode *node.Node, stor
 	if server.Passwords == nil {
 		server.Passwords = passwordfile.NewEmpty()
 	}
+	server.Passwords.ExpectStored()
 	go store.WatchPasswords(ctx, server.Passwords.SetStored)
 	if server.Upstream == nil {
 		return config, stopWatches, nil

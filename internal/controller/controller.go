@@ -68,6 +68,8 @@ type Controller struct {
 	periods periods
 	// site is nil in a central controller.
 	site *siteState
+	// passwordRelay is nil in a site.
+	passwordRelay rpc.StoreServer
 
 	config       Config
 	startTime    time.Time
@@ -128,6 +130,7 @@ func (c *Controller) run(ctx context.Context, store *storeclient.Client, records
 	watcher.Go(func() { store.WatchDirectory(watchContext, func(*wire.Directory) {}) })
 	// The last report follows the hand-over of the depots.
 	watcher.Go(func() { (&recordReporter{controller: c, store: records}).run(watchContext) })
+	c.passwordRelay = store.NewPasswordRelay()
 	return c.serve(ctx, listener)
 }
 
@@ -149,6 +152,9 @@ func newController(config Config, store sessionOpener) *Controller {
 func (c *Controller) serve(ctx context.Context, listener net.Listener) error {
 	server := c.config.Node.NewGRPCServer(pki.RoleGateway, pki.RoleAPI)
 	rpc.RegisterControllerServer(server, c)
+	if c.passwordRelay != nil {
+		rpc.RegisterStoreServer(server, c.passwordRelay)
+	}
 
 	// The loops outlive ctx by the drain.
 	loopContext, stopLoops := context.WithCancel(context.WithoutCancel(ctx))

@@ -36,6 +36,7 @@ type ocppGateway struct {
 	client                           *http.Client
 	chargerID, password              string
 	passwordsPath, csmsPasswordsPath string
+	passwords                        *passwordfile.File
 	csmsRequestCount                 atomic.Int32
 	offeredVersions                  []string
 	handlePing                       func(context.Context, []byte) bool
@@ -74,6 +75,7 @@ func startOCPPGateway(t *testing.T, chargerID string, devices ...*wire.ClaimedDe
 	require.NoError(t, err)
 	config.Server.Passwords, err = passwordfile.Open(g.passwordsPath)
 	require.NoError(t, err)
+	g.passwords = config.Server.Passwords
 	config.Server.Upstream, err = ocppserver.NewUpstream("ws://"+csms.Listener.Addr().String(), nil)
 	require.NoError(t, err)
 	config.Server.Upstream.Outbox = recordtest.NewStore().NewClient()
@@ -110,6 +112,28 @@ func (g *ocppGateway) connectCharger() *websocket.Conn {
 func TestChargerWithAColonInItsIDLogsIn(t *testing.T) {
 	t.Parallel()
 	require.NotEmpty(t, startOCPPGateway(t, "north:1").connectCharger().Subprotocol())
+}
+
+func TestUnknownPasswordIsWrongOnlyOnceTheStoredOnesHaveArrived(t *testing.T) {
+	t.Parallel()
+	g := startOCPPGateway(t, "north-1")
+	g.passwords.ExpectStored()
+	require.NoError(t, g.connectCharger().CloseNow(), "a password of the file works without the store")
+	sendUpgrade := func() *http.Response {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+g.address+"/north-1", nil)
+		require.NoError(t, err)
+		request.SetBasicAuth("north-1", "other")
+		response, err := g.client.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		return response
+	}
+
+	refusal := sendUpgrade() //nolint:bodyclose // It is closed.
+	require.Equal(t, http.StatusServiceUnavailable, refusal.StatusCode)
+	require.NotEmpty(t, refusal.Header.Get("Retry-After"))
+	g.passwords.SetStored(nil)
+	require.Equal(t, http.StatusUnauthorized, sendUpgrade().StatusCode) //nolint:bodyclose // It is closed.
 }
 
 func TestRemovedPasswordEndsItsConnection(t *testing.T) {

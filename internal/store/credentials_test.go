@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 
@@ -93,4 +95,18 @@ func TestOnlyGatewaysGetATicketSaltAfterARevocation(t *testing.T) {
 		require.NoError(t, entry.UnmarshalVT(archived.Proposal[min(len(archived.Proposal), 8):]))
 		require.Empty(t, entry.TicketSeed)
 	}
+}
+
+// An earlier release wrote the file without a checksum.
+func TestMemberWithAWrongRevisionInItsFileFollowsLaterRevocations(t *testing.T) {
+	c := newCluster(t, 1)
+	restarted, leaked := c.findLeader(), pki.Peer{DeviceID: bytes.Repeat([]byte{1}, sha256.Size)}
+	restarted.stop()
+	content := `{"format_version":1,"cluster_id":"test","revision":902,"key_ids":[]}`
+	require.NoError(t, os.WriteFile(filepath.Join(restarted.dataDirectory, "revoked-keys.json"), []byte(content), 0o600))
+	c.startMember(restarted)
+
+	c.saveWrite(&wire.Write{TokenId: "admin", Change: &wire.Write_RevokeKeyId{RevokeKeyId: leaked.DeviceID}})
+
+	c.waitUntil(func() bool { return restarted.credentials.CheckPeer(leaked) != nil }, "the revocation")
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/node"
@@ -12,11 +13,15 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
-const passwordPollInterval = 250 * time.Millisecond
+const (
+	passwordPollInterval = 250 * time.Millisecond
+	// emptyListRevision is that of a list that has never had a password, since 0 marks an incomplete list. A password's revision follows its charger's.
+	emptyListRevision = 1
+)
 
-// WatchPasswords sends all passwords after each change, since those are rare and come in bulk.
+// WatchPasswords sends all passwords after each change, since those are rare and come in bulk. A controller asks for a gateway that is cut off.
 func (s *server) WatchPasswords(request *wire.WatchPasswordsRequest, stream rpc.Store_WatchPasswordsServer) error {
-	term, err := s.requireLeader(stream.Context(), pki.RoleGateway, pki.RoleSite)
+	term, err := s.requireLeader(stream.Context(), pki.RoleGateway, pki.RoleSite, pki.RoleController)
 	if err != nil {
 		return err
 	}
@@ -29,8 +34,9 @@ func (s *server) WatchPasswords(request *wire.WatchPasswordsRequest, stream rpc.
 	if recipient.Role == pki.RoleSite {
 		return term.sendDepotPasswords(ctx, recipient.DepotID, stream)
 	}
+	getRevision := func(current *state.State) uint64 { return max(current.GetPasswordRevision(), emptyListRevision) }
 	for sentRevision := request.Revision; ctx.Err() == nil; _ = wait.Sleep(ctx, passwordPollInterval) {
-		if readState(s.machine, (*state.State).GetPasswordRevision) == sentRevision {
+		if readState(s.machine, getRevision) == sentRevision {
 			continue
 		}
 		// A deposed leader would undo a deletion that the gateway has from its successor.
@@ -40,12 +46,15 @@ func (s *server) WatchPasswords(request *wire.WatchPasswordsRequest, stream rpc.
 		s.machine.mutex.Lock()
 		table := s.machine.state.ClonePasswords()
 		s.machine.mutex.Unlock()
-		for list := range table.IterateLists() {
+		lists := table.IterateLists()
+		if sentRevision = table.GetRevision(); sentRevision == 0 {
+			sentRevision, lists = emptyListRevision, slices.Values([]*wire.PasswordList{{Revision: emptyListRevision}})
+		}
+		for list := range lists {
 			if err := stream.Send(list); err != nil {
 				return err
 			}
 		}
-		sentRevision = table.GetRevision()
 	}
 	return context.Cause(ctx)
 }

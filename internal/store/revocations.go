@@ -3,18 +3,16 @@ package store
 import (
 	"bytes"
 	"context"
-	"encoding/json"
-	"fmt"
-	"os"
+	"errors"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"time"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
+	"github.com/veltra-depots/ampgrant/internal/store/replica/disk"
 )
 
 const (
@@ -36,14 +34,11 @@ type revokedKeys struct {
 
 // readRevokedKeys returns an empty list if the file is missing or damaged, since the log has the keys too.
 func readRevokedKeys(dataDirectory string) (stored revokedKeys, err error) {
-	path := filepath.Join(dataDirectory, revokedKeysName)
-	if data, err := os.ReadFile(path); err != nil || json.Unmarshal(data, &stored) != nil {
-		stored = revokedKeys{FormatVersion: revokedKeysFormatVersion}
+	err = disk.ReadCheckedJSON(filepath.Join(dataDirectory, revokedKeysName), revokedKeysFormatVersion, &stored)
+	if _, isUnreadable := errors.AsType[*fs.PathError](err); isUnreadable || errors.Is(err, disk.ErrCorrupt) {
+		return revokedKeys{}, nil
 	}
-	if stored.FormatVersion != revokedKeysFormatVersion {
-		return stored, fmt.Errorf("%s has format_version %d; this program reads version %d", path, stored.FormatVersion, revokedKeysFormatVersion)
-	}
-	return stored, nil
+	return stored, err
 }
 
 // followRevocations applies the replicated list of revoked keys to this member's own
@@ -60,7 +55,12 @@ func (s *server) followRevocations(ctx context.Context, dataDirectory string, ne
 			s.saveRevokedKeys(dataDirectory, newest)
 		}
 	}
+	hasCaughtUp := false
 	for ticks := time.Tick(revocationQueryInterval); ctx.Err() == nil; {
+		// From now on the state has all that the file can have, whose revision may be wrong if it has no checksum.
+		if !hasCaughtUp && s.replica.CheckReady() == nil {
+			hasCaughtUp, newest.Revision = true, 0
+		}
 		s.machine.mutex.RLock()
 		keyIDs, revision, changed := s.machine.state.ListRevokedKeys(), s.machine.state.GetRevision(), s.machine.directoryChanged
 		s.machine.mutex.RUnlock()
@@ -78,11 +78,7 @@ func (s *server) followRevocations(ctx context.Context, dataDirectory string, ne
 }
 
 func (s *server) saveRevokedKeys(dataDirectory string, keys revokedKeys) {
-	data, err := json.Marshal(keys)
-	if err == nil {
-		err = renameio.WriteFile(filepath.Join(dataDirectory, revokedKeysName), data, 0o600, renameio.WithTempDir(dataDirectory))
-	}
-	if err != nil {
+	if err := disk.WriteCheckedJSON(filepath.Join(dataDirectory, revokedKeysName), keys); err != nil {
 		s.node.Logger.Warn("cannot store the list of revoked keys", "error", err)
 	}
 }

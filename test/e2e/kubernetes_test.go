@@ -79,8 +79,9 @@ type kubernetesPod struct {
 			Projected struct {
 				Sources []struct {
 					Secret struct {
-						Name  string
-						Items []struct{ Key, Path string }
+						Name     string
+						Optional bool
+						Items    []struct{ Key, Path string }
 					}
 				}
 			}
@@ -167,7 +168,8 @@ func (k *kubernetesCluster) writeVolumes(pod *kubernetesPod) map[string]string {
 			files["ca.crt"], _ = os.ReadFile(k.directory + "/tls.crt")
 		}
 		for _, source := range volume.Projected.Sources {
-			if source.Secret.Name == pod.Metadata.Name || source.Secret.Name+"-0" == pod.Metadata.Name {
+			// The optional source has the files of a rotation, which this cluster lacks.
+			if !source.Secret.Optional && (source.Secret.Name == pod.Metadata.Name || source.Secret.Name+"-0" == pod.Metadata.Name) {
 				data := k.readSecret(source.Secret.Name)
 				require.Len(k.t, source.Secret.Items, len(data), "the chart lists each file of the credentials")
 				for _, item := range source.Secret.Items {

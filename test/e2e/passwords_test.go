@@ -2,13 +2,16 @@ package e2e
 
 import (
 	"encoding/csv"
+	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
 )
 
@@ -46,4 +49,30 @@ func TestPasswordOfTheAPIReachesTheGateways(t *testing.T) {
 	}
 	_, status = c.dialOCPP("first", passwords["first"])
 	assert.Equal(t, http.StatusUnauthorized, status)
+}
+
+func TestDeletedPasswordEndsAtAGatewayThatReachesOnlyControllers(t *testing.T) {
+	t.Parallel()
+	depot := newDepot("north", 100, "first")
+	useOCPP(depot, 0, leased)
+	c, network := startClusterWithProxies(t, localcluster.Config{StoreCount: 1, GatewayCount: 1, Fleet: &topology.Fleet{Depots: []topology.Depot{newDepot("south", 40, "simulated")}}})
+	c.applyTopology(depot)
+	_, password, _ := strings.Cut(strings.TrimSpace(c.runCLI("password create first")), "first,")
+	socket := c.waitForOCPPConnection("first", password)
+	defer socket.CloseNow() //nolint:errcheck // The gateway has closed it.
+	gateways, stores := c.GetNodes(localcluster.RoleGateway), c.GetNodes(localcluster.RoleStore)
+	defer network.BlockLinks(slices.Concat(localcluster.ListLinks(gateways, stores), localcluster.ListLinks(stores, gateways)))()
+
+	c.runCLI("password delete first")
+
+	waitUntil(t, func() error {
+		accepted, status := c.dialOCPP("first", password)
+		if accepted != nil {
+			defer accepted.CloseNow() //nolint:errcheck // It is not used.
+		}
+		if status != http.StatusUnauthorized {
+			return fmt.Errorf("the deleted password gets status %d, expected 401", status)
+		}
+		return nil
+	})
 }

@@ -21,20 +21,19 @@ func (c *testCluster) signStatusToken() string {
 	return strings.TrimSpace(c.runCLI("token sign --credentials", c.GetFiles().GetCredentialsPath("api-1")))
 }
 
-func TestRevokedTokenReadsNothingOnANodeThatIsCutOffWithTheControllers(t *testing.T) {
-	t.Parallel()
+// startClusterWithProxies puts a proxy in front of each node.
+func startClusterWithProxies(t *testing.T, config localcluster.Config) (*testCluster, *proxy.Network) {
 	network := proxy.NewNetwork()
 	t.Cleanup(network.Close)
-	cluster, err := localcluster.Start(t.Context(), localcluster.Config{
-		Binary: binary, Directory: t.TempDir(), APICount: 2, StoreCount: 1,
-		Fleet: &topology.Fleet{Depots: []topology.Depot{newDepot("north", 64, "n1")}},
-		StartProxy: func(node *localcluster.Node) (string, error) {
-			return network.StartProxy(node.ListenAddress, node.SourceAddress)
-		},
-	})
-	require.NoError(t, err)
-	c := &testCluster{Cluster: cluster, apiClient: &apiClient{t: t}, t: t}
-	t.Cleanup(c.stopAndVerify)
+	config.StartProxy = func(node *localcluster.Node) (string, error) {
+		return network.StartProxy(node.ListenAddress, node.SourceAddress)
+	}
+	return startClusterWithConfig(t, config), network
+}
+
+func TestRevokedTokenReadsNothingOnANodeThatIsCutOffWithTheControllers(t *testing.T) {
+	t.Parallel()
+	c, network := startClusterWithProxies(t, localcluster.Config{APICount: 2, StoreCount: 1, Fleet: &topology.Fleet{Depots: []topology.Depot{newDepot("north", 64, "n1")}}})
 	api, stores := c.GetNodes(localcluster.RoleAPI)[1], c.GetNodes(localcluster.RoleStore)
 	newClient := func(bearer string) *client.Client {
 		return &client.Client{BaseURL: c.GetAPIURL(api), Token: bearer, MaxAttempts: 1}

@@ -33,6 +33,8 @@ type File struct {
 	secrets  map[string][]string
 	// storedHashes is the argument of SetStored.
 	storedHashes map[string][]byte
+	// lacksStored is set from ExpectStored until SetStored.
+	lacksStored bool
 	// polledVersion is that of the latest Reload, and checkedVersion the latest that watches were checked against.
 	polledVersion, checkedVersion fileVersion
 	watches                       map[*removalWatch]struct{}

@@ -20,12 +20,26 @@ func NewEmpty() *File {
 	return &File{watches: map[*removalWatch]struct{}{}}
 }
 
+// ExpectStored makes LacksStored true until SetStored is called.
+func (f *File) ExpectStored() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.lacksStored = true
+}
+
+// LacksStored reports whether a password that Authenticate refuses may be one that the cluster stores.
+func (f *File) LacksStored() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.lacksStored
+}
+
 // SetStored replaces the hashes that the cluster stores, by charger id. They are accepted beside those of the file.
 func (f *File) SetStored(hashes map[string][]byte) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	previous := f.storedHashes
-	f.storedHashes = hashes
+	f.storedHashes, f.lacksStored = hashes, false
 	for watch := range f.watches {
 		if subtle.ConstantTimeCompare(previous[watch.chargerID], watch.deviceID) == 1 {
 			f.checkWatchLocked(watch)

@@ -1,6 +1,7 @@
 package ocppserver
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -21,6 +22,8 @@ const (
 	upgradeTimeout = 10 * time.Second
 	maxHeaderBytes = 8 << 10
 )
+
+var errPasswordsUnknown = errors.New("this gateway has not yet read the passwords from the store; use another one")
 
 // PendingConnection is a TLS connection before its upgrade. It has the method ConnectionState of a tls.Conn.
 type PendingConnection interface {
@@ -45,13 +48,13 @@ func (s *Server) upgrade(writer http.ResponseWriter, request *http.Request) {
 	// A refused peer must not keep its share of --max-connections.
 	writer.Header().Set("Connection", "close")
 	peer, err := authenticate(request, s.config.Passwords, s.node.Credentials, s.node.Logger)
-	if err != nil {
+	if err != nil && !errors.Is(err, errPasswordsUnknown) {
 		s.node.LogHandshakeFailure(request.RemoteAddr, err)
 		writer.Header().Set("WWW-Authenticate", `Basic realm="ocpp"`)
 		http.Error(writer, err.Error(), http.StatusUnauthorized)
 		return
 	}
-	if err := s.CheckAvailability(); err != nil {
+	if err := cmp.Or(err, s.CheckAvailability()); err != nil {
 		s.node.LogHandshakeFailure(request.RemoteAddr, err)
 		s.setRetryAfter(writer.Header())
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
@@ -118,9 +121,13 @@ func authenticate(request *http.Request, passwords *passwordfile.File, credentia
 	case !hasPassword:
 		return pki.Peer{}, errors.New("a client certificate, or a password under the charger id that ends the URL, is required")
 	}
+	lacksStored := passwords.LacksStored() // The list may arrive during Authenticate.
 	deviceID, err := passwords.Authenticate(identity, password)
 	if err != nil {
 		logger.Warn("password file not reloaded", "error", err)
+	}
+	if deviceID == nil && lacksStored {
+		return pki.Peer{}, errPasswordsUnknown
 	}
 	if deviceID == nil {
 		return pki.Peer{}, fmt.Errorf("the password of charger %.64q is wrong", identity)

@@ -2,18 +2,15 @@ package replica
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
-	"os"
 	"path/filepath"
 	"time"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
+	"github.com/veltra-depots/ampgrant/internal/store/replica/disk"
 )
 
 const (
@@ -60,11 +57,7 @@ func (r *Replica) recordLogEnds() error {
 			continue
 		}
 		stored = current
-		data, err := json.Marshal(logEndsFile{logEndsFormatVersion, status.ClusterID, current})
-		if err == nil {
-			err = renameio.WriteFile(path, data, 0o600, renameio.WithTempDir(r.config.DataDirectory))
-		}
-		if err != nil {
+		if err := disk.WriteCheckedJSON(path, logEndsFile{logEndsFormatVersion, status.ClusterID, current}); err != nil {
 			r.config.Node.Logger.Warn("cannot record the ends of the members' logs", "error", err)
 		}
 	}
@@ -74,19 +67,12 @@ func (r *Replica) recordLogEnds() error {
 // readLogEnds returns nil if nothing is recorded for the cluster.
 func readLogEnds(dataDirectory, clusterID string) (map[string]LogEnd, error) {
 	path := filepath.Join(dataDirectory, logEndsName)
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
 	var file logEndsFile
-	if err == nil {
-		err = json.Unmarshal(data, &file)
-	}
-	switch {
+	switch err := disk.ReadCheckedJSON(path, logEndsFormatVersion, &file); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, nil
 	case err != nil:
 		return nil, fmt.Errorf("read %s, which may be deleted: %w", path, err)
-	case file.FormatVersion != logEndsFormatVersion:
-		return nil, fmt.Errorf("%s has format_version %d; this program reads version %d", path, file.FormatVersion, logEndsFormatVersion)
 	case file.ClusterID != clusterID:
 		return nil, nil
 	}

@@ -55,8 +55,10 @@ type Client struct {
 	// directoryReceivedAt is nil until the first DirectoryUpdate.
 	directoryReceivedAt atomic.Pointer[time.Time]
 	liveControllers     atomic.Pointer[[]string]
-	recordsOnce         sync.Once
-	records             *recordclient.Client
+	// controllers is that of the latest directory.
+	controllers atomic.Pointer[[]*wire.ControllerEntry]
+	recordsOnce sync.Once
+	records     *recordclient.Client
 }
 
 // New returns a client of the store that has a member at one or more of

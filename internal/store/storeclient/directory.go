@@ -57,6 +57,7 @@ func (c *Client) receiveDirectories(ctx context.Context, store rpc.StoreClient, 
 			c.tracker.mutex.Lock()
 			c.tracker.setRevokedKeysLocked(update.Directory.Revision, update.Directory.RevokedKeyIds)
 			c.tracker.mutex.Unlock()
+			c.controllers.Store(new(update.Directory.Controllers))
 			handle(update.Directory)
 		}
 		c.liveControllers.Store(&update.LiveControllers)

@@ -109,6 +109,8 @@ livenessProbe:
 {{/* A volume with a directory for each pod of a StatefulSet. A subPath would miss renewed credentials. */}}
 {{- define "ampgrant.credentials" -}}
 {{- $files := dict "store" (list "gateway-ca.crt" "gateway-ca.key") "gateway" (list "gateway.crt" "gateway.key" "ticket-secret.key") -}}
+{{- /* These exist only during a rotation of the CAs. */ -}}
+{{- $rotationFiles := list "previous-node.crt" "previous-node.key" "previous-charger-ca.crt" "next-gateway-ca.crt" "next-gateway-ca.key" -}}
 name: credentials
 projected:
   defaultMode: 0440
@@ -119,6 +121,13 @@ projected:
         name: {{ $name }}
         items:
           {{- range concat (list "node.crt" "node.key" "node-ca.crt" "charger-ca.crt") (get $files $.role | default list) }}
+          - {key: {{ . }}, path: {{ $name }}/{{ . }}}
+          {{- end }}
+    - secret:
+        name: {{ $name }}
+        optional: true
+        items:
+          {{- range $rotationFiles }}
           - {key: {{ . }}, path: {{ $name }}/{{ . }}}
           {{- end }}
     {{- end }}
