@@ -1091,8 +1091,10 @@ type RecordGroup struct {
 	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// A group accepts no command before this is set, and is not replaced afterwards.
 	IsEstablished bool `protobuf:"varint,2,opt,name=is_established,json=isEstablished,proto3" json:"is_established,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Unless it is 0, the restore or override that created the group may have lost the records that were acknowledged from this time on.
+	LossStartUnixMicros int64 `protobuf:"varint,3,opt,name=loss_start_unix_micros,json=lossStartUnixMicros,proto3" json:"loss_start_unix_micros,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RecordGroup) Reset() {
@@ -1137,6 +1139,13 @@ func (x *RecordGroup) GetIsEstablished() bool {
 		return x.IsEstablished
 	}
 	return false
+}
+
+func (x *RecordGroup) GetLossStartUnixMicros() int64 {
+	if x != nil {
+		return x.LossStartUnixMicros
+	}
+	return 0
 }
 
 // RecordGroupChange has no effect unless the state has previous.
@@ -1274,10 +1283,11 @@ const file_ampgrant_wire_v1_records_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12-\n" +
 	"\x12unavailable_reason\x18\x03 \x01(\tR\x11unavailableReason\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\x04 \x01(\x04R\tdiskBytes\"D\n" +
+	"disk_bytes\x18\x04 \x01(\x04R\tdiskBytes\"y\n" +
 	"\vRecordGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
-	"\x0eis_established\x18\x02 \x01(\bR\risEstablished\"\x81\x01\n" +
+	"\x0eis_established\x18\x02 \x01(\bR\risEstablished\x123\n" +
+	"\x16loss_start_unix_micros\x18\x03 \x01(\x03R\x13lossStartUnixMicros\"\x81\x01\n" +
 	"\x11RecordGroupChange\x129\n" +
 	"\bprevious\x18\x01 \x01(\v2\x1d.ampgrant.wire.v1.RecordGroupR\bprevious\x121\n" +
 	"\x04next\x18\x02 \x01(\v2\x1d.ampgrant.wire.v1.RecordGroupR\x04nextB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"

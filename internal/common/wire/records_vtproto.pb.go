@@ -435,6 +435,7 @@ func (m *RecordGroup) CloneVT() *RecordGroup {
 	r := new(RecordGroup)
 	r.Id = m.Id
 	r.IsEstablished = m.IsEstablished
+	r.LossStartUnixMicros = m.LossStartUnixMicros
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1063,6 +1064,9 @@ func (this *RecordGroup) EqualVT(that *RecordGroup) bool {
 		return false
 	}
 	if this.IsEstablished != that.IsEstablished {
+		return false
+	}
+	if this.LossStartUnixMicros != that.LossStartUnixMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2039,6 +2043,11 @@ func (m *RecordGroup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LossStartUnixMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossStartUnixMicros))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.IsEstablished {
 		i--
 		if m.IsEstablished {
@@ -2491,6 +2500,9 @@ func (m *RecordGroup) SizeVT() (n int) {
 	}
 	if m.IsEstablished {
 		n += 2
+	}
+	if m.LossStartUnixMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LossStartUnixMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4637,6 +4649,25 @@ func (m *RecordGroup) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsEstablished = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossStartUnixMicros", wireType)
+			}
+			m.LossStartUnixMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LossStartUnixMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

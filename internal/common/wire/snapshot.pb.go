@@ -116,6 +116,8 @@ type Snapshot struct {
 	// The revision of each depot's latest change of its planning items, in depot id order.
 	PlanningRevisions []*PlanningRevision `protobuf:"bytes,172,rep,name=planning_revisions,json=planningRevisions,proto3" json:"planning_revisions,omitempty"`
 	Passwords         []*PasswordList     `protobuf:"bytes,190,rep,name=passwords,proto3" json:"passwords,omitempty"`
+	// From the oldest.
+	PersonRevocations []*PersonRevocation `protobuf:"bytes,200,rep,name=person_revocations,json=personRevocations,proto3" json:"person_revocations,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -531,6 +533,13 @@ func (x *Snapshot) GetPlanningRevisions() []*PlanningRevision {
 func (x *Snapshot) GetPasswords() []*PasswordList {
 	if x != nil {
 		return x.Passwords
+	}
+	return nil
+}
+
+func (x *Snapshot) GetPersonRevocations() []*PersonRevocation {
+	if x != nil {
+		return x.PersonRevocations
 	}
 	return nil
 }
@@ -995,11 +1004,64 @@ func (x *PlanningRevision) GetRevision() uint64 {
 	return 0
 }
 
+// PersonRevocation is the latest time at which an admin revoked a token of a person.
+type PersonRevocation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	UnixMicros    int64                  `protobuf:"varint,2,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PersonRevocation) Reset() {
+	*x = PersonRevocation{}
+	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PersonRevocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PersonRevocation) ProtoMessage() {}
+
+func (x *PersonRevocation) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PersonRevocation.ProtoReflect.Descriptor instead.
+func (*PersonRevocation) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_snapshot_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PersonRevocation) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PersonRevocation) GetUnixMicros() int64 {
+	if x != nil {
+		return x.UnixMicros
+	}
+	return 0
+}
+
 var File_ampgrant_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a\"ampgrant/wire/v1/idempotency.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a&ampgrant/wire/v1/migrate_billing.proto\x1a&ampgrant/wire/v1/migrate_restore.proto\x1a\x1campgrant/wire/v1/model.proto\x1a ampgrant/wire/v1/passwords.proto\x1a\x1fampgrant/wire/v1/planning.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1bampgrant/wire/v1/site.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xfd\x18\n" +
+	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a\"ampgrant/wire/v1/idempotency.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a&ampgrant/wire/v1/migrate_billing.proto\x1a&ampgrant/wire/v1/migrate_restore.proto\x1a\x1campgrant/wire/v1/model.proto\x1a ampgrant/wire/v1/passwords.proto\x1a\x1fampgrant/wire/v1/planning.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1bampgrant/wire/v1/site.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xd1\x19\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -1065,7 +1127,8 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\x0eplanning_items\x18\xaa\x01 \x03(\v2\x1e.ampgrant.wire.v1.PlanningItemR\rplanningItems\x12\x18\n" +
 	"\atag_key\x18\xab\x01 \x01(\fR\x06tagKey\x12R\n" +
 	"\x12planning_revisions\x18\xac\x01 \x03(\v2\".ampgrant.wire.v1.PlanningRevisionR\x11planningRevisions\x12=\n" +
-	"\tpasswords\x18\xbe\x01 \x03(\v2\x1e.ampgrant.wire.v1.PasswordListR\tpasswords\"\xd8\a\n" +
+	"\tpasswords\x18\xbe\x01 \x03(\v2\x1e.ampgrant.wire.v1.PasswordListR\tpasswords\x12R\n" +
+	"\x12person_revocations\x18\xc8\x01 \x03(\v2\".ampgrant.wire.v1.PersonRevocationR\x11personRevocations\"\xd8\a\n" +
 	"\vStoredDepot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x06config\x18\x02 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x06config\x12>\n" +
@@ -1106,7 +1169,11 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\x06result\x18\x02 \x01(\v2\x1d.ampgrant.wire.v1.WriteResultR\x06result\"I\n" +
 	"\x10PlanningRevision\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevisionB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
+	"\brevision\x18\x02 \x01(\x04R\brevision\"G\n" +
+	"\x10PersonRevocation\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
+	"\vunix_micros\x18\x02 \x01(\x03R\n" +
+	"unixMicrosB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
 
 var (
 	file_ampgrant_wire_v1_snapshot_proto_rawDescOnce sync.Once
@@ -1120,7 +1187,7 @@ func file_ampgrant_wire_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_ampgrant_wire_v1_snapshot_proto_rawDescData
 }
 
-var file_ampgrant_wire_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_ampgrant_wire_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_ampgrant_wire_v1_snapshot_proto_goTypes = []any{
 	(*Snapshot)(nil),         // 0: ampgrant.wire.v1.Snapshot
 	(*StoredDepot)(nil),      // 1: ampgrant.wire.v1.StoredDepot
@@ -1128,92 +1195,94 @@ var file_ampgrant_wire_v1_snapshot_proto_goTypes = []any{
 	(*StoredClient)(nil),     // 3: ampgrant.wire.v1.StoredClient
 	(*ClientResult)(nil),     // 4: ampgrant.wire.v1.ClientResult
 	(*PlanningRevision)(nil), // 5: ampgrant.wire.v1.PlanningRevision
-	(*ZoneOffset)(nil),       // 6: ampgrant.wire.v1.ZoneOffset
-	(*Rule)(nil),             // 7: ampgrant.wire.v1.Rule
-	(*Token)(nil),            // 8: ampgrant.wire.v1.Token
-	(*ControllerEntry)(nil),  // 9: ampgrant.wire.v1.ControllerEntry
-	(*StoredKeyTable)(nil),   // 10: ampgrant.wire.v1.StoredKeyTable
-	(*AuditEntry)(nil),       // 11: ampgrant.wire.v1.AuditEntry
-	(*AuditGap)(nil),         // 12: ampgrant.wire.v1.AuditGap
-	(*StoredFactQueue)(nil),  // 13: ampgrant.wire.v1.StoredFactQueue
-	(*ExpectedNode)(nil),     // 14: ampgrant.wire.v1.ExpectedNode
-	(*DepotWork)(nil),        // 15: ampgrant.wire.v1.DepotWork
-	(*Fragment)(nil),         // 16: ampgrant.wire.v1.Fragment
-	(*Recovery)(nil),         // 17: ampgrant.wire.v1.Recovery
-	(*DeviceBinding)(nil),    // 18: ampgrant.wire.v1.DeviceBinding
-	(*Depot)(nil),            // 19: ampgrant.wire.v1.Depot
-	(*StoredCapHistory)(nil), // 20: ampgrant.wire.v1.StoredCapHistory
-	(*OpenCapPeriod)(nil),    // 21: ampgrant.wire.v1.OpenCapPeriod
-	(*CapRecord)(nil),        // 22: ampgrant.wire.v1.CapRecord
-	(*StoredTotals)(nil),     // 23: ampgrant.wire.v1.StoredTotals
-	(*StoredLostEpochs)(nil), // 24: ampgrant.wire.v1.StoredLostEpochs
-	(*RecordGroup)(nil),      // 25: ampgrant.wire.v1.RecordGroup
-	(*Lineage)(nil),          // 26: ampgrant.wire.v1.Lineage
-	(*RestoreHold)(nil),      // 27: ampgrant.wire.v1.RestoreHold
-	(*NodeKey)(nil),          // 28: ampgrant.wire.v1.NodeKey
-	(*WitnessTable)(nil),     // 29: ampgrant.wire.v1.WitnessTable
-	(*BackupManifest)(nil),   // 30: ampgrant.wire.v1.BackupManifest
-	(*ClockState)(nil),       // 31: ampgrant.wire.v1.ClockState
-	(*Version4Billing)(nil),  // 32: ampgrant.wire.v1.Version4Billing
-	(*PlanningItem)(nil),     // 33: ampgrant.wire.v1.PlanningItem
-	(*PasswordList)(nil),     // 34: ampgrant.wire.v1.PasswordList
-	(*DrainingCharger)(nil),  // 35: ampgrant.wire.v1.DrainingCharger
-	(*ChargerRecord)(nil),    // 36: ampgrant.wire.v1.ChargerRecord
-	(*Reading)(nil),          // 37: ampgrant.wire.v1.Reading
-	(*DepotDemand)(nil),      // 38: ampgrant.wire.v1.DepotDemand
-	(*Delegation)(nil),       // 39: ampgrant.wire.v1.Delegation
-	(*WriteResult)(nil),      // 40: ampgrant.wire.v1.WriteResult
+	(*PersonRevocation)(nil), // 6: ampgrant.wire.v1.PersonRevocation
+	(*ZoneOffset)(nil),       // 7: ampgrant.wire.v1.ZoneOffset
+	(*Rule)(nil),             // 8: ampgrant.wire.v1.Rule
+	(*Token)(nil),            // 9: ampgrant.wire.v1.Token
+	(*ControllerEntry)(nil),  // 10: ampgrant.wire.v1.ControllerEntry
+	(*StoredKeyTable)(nil),   // 11: ampgrant.wire.v1.StoredKeyTable
+	(*AuditEntry)(nil),       // 12: ampgrant.wire.v1.AuditEntry
+	(*AuditGap)(nil),         // 13: ampgrant.wire.v1.AuditGap
+	(*StoredFactQueue)(nil),  // 14: ampgrant.wire.v1.StoredFactQueue
+	(*ExpectedNode)(nil),     // 15: ampgrant.wire.v1.ExpectedNode
+	(*DepotWork)(nil),        // 16: ampgrant.wire.v1.DepotWork
+	(*Fragment)(nil),         // 17: ampgrant.wire.v1.Fragment
+	(*Recovery)(nil),         // 18: ampgrant.wire.v1.Recovery
+	(*DeviceBinding)(nil),    // 19: ampgrant.wire.v1.DeviceBinding
+	(*Depot)(nil),            // 20: ampgrant.wire.v1.Depot
+	(*StoredCapHistory)(nil), // 21: ampgrant.wire.v1.StoredCapHistory
+	(*OpenCapPeriod)(nil),    // 22: ampgrant.wire.v1.OpenCapPeriod
+	(*CapRecord)(nil),        // 23: ampgrant.wire.v1.CapRecord
+	(*StoredTotals)(nil),     // 24: ampgrant.wire.v1.StoredTotals
+	(*StoredLostEpochs)(nil), // 25: ampgrant.wire.v1.StoredLostEpochs
+	(*RecordGroup)(nil),      // 26: ampgrant.wire.v1.RecordGroup
+	(*Lineage)(nil),          // 27: ampgrant.wire.v1.Lineage
+	(*RestoreHold)(nil),      // 28: ampgrant.wire.v1.RestoreHold
+	(*NodeKey)(nil),          // 29: ampgrant.wire.v1.NodeKey
+	(*WitnessTable)(nil),     // 30: ampgrant.wire.v1.WitnessTable
+	(*BackupManifest)(nil),   // 31: ampgrant.wire.v1.BackupManifest
+	(*ClockState)(nil),       // 32: ampgrant.wire.v1.ClockState
+	(*Version4Billing)(nil),  // 33: ampgrant.wire.v1.Version4Billing
+	(*PlanningItem)(nil),     // 34: ampgrant.wire.v1.PlanningItem
+	(*PasswordList)(nil),     // 35: ampgrant.wire.v1.PasswordList
+	(*DrainingCharger)(nil),  // 36: ampgrant.wire.v1.DrainingCharger
+	(*ChargerRecord)(nil),    // 37: ampgrant.wire.v1.ChargerRecord
+	(*Reading)(nil),          // 38: ampgrant.wire.v1.Reading
+	(*DepotDemand)(nil),      // 39: ampgrant.wire.v1.DepotDemand
+	(*Delegation)(nil),       // 40: ampgrant.wire.v1.Delegation
+	(*WriteResult)(nil),      // 41: ampgrant.wire.v1.WriteResult
 }
 var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
-	6,  // 0: ampgrant.wire.v1.Snapshot.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
+	7,  // 0: ampgrant.wire.v1.Snapshot.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
 	1,  // 1: ampgrant.wire.v1.Snapshot.depots:type_name -> ampgrant.wire.v1.StoredDepot
-	7,  // 2: ampgrant.wire.v1.Snapshot.rules:type_name -> ampgrant.wire.v1.Rule
-	8,  // 3: ampgrant.wire.v1.Snapshot.tokens:type_name -> ampgrant.wire.v1.Token
-	9,  // 4: ampgrant.wire.v1.Snapshot.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
+	8,  // 2: ampgrant.wire.v1.Snapshot.rules:type_name -> ampgrant.wire.v1.Rule
+	9,  // 3: ampgrant.wire.v1.Snapshot.tokens:type_name -> ampgrant.wire.v1.Token
+	10, // 4: ampgrant.wire.v1.Snapshot.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
 	3,  // 5: ampgrant.wire.v1.Snapshot.clients:type_name -> ampgrant.wire.v1.StoredClient
-	10, // 6: ampgrant.wire.v1.Snapshot.key_tables:type_name -> ampgrant.wire.v1.StoredKeyTable
-	11, // 7: ampgrant.wire.v1.Snapshot.routine_audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
-	11, // 8: ampgrant.wire.v1.Snapshot.critical_audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
+	11, // 6: ampgrant.wire.v1.Snapshot.key_tables:type_name -> ampgrant.wire.v1.StoredKeyTable
+	12, // 7: ampgrant.wire.v1.Snapshot.routine_audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
+	12, // 8: ampgrant.wire.v1.Snapshot.critical_audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
 	2,  // 9: ampgrant.wire.v1.Snapshot.displaced_keys:type_name -> ampgrant.wire.v1.DisplacedKeys
-	11, // 10: ampgrant.wire.v1.Snapshot.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
-	12, // 11: ampgrant.wire.v1.Snapshot.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
-	13, // 12: ampgrant.wire.v1.Snapshot.fact_queues:type_name -> ampgrant.wire.v1.StoredFactQueue
-	14, // 13: ampgrant.wire.v1.Snapshot.nodes:type_name -> ampgrant.wire.v1.ExpectedNode
-	15, // 14: ampgrant.wire.v1.Snapshot.depot_work:type_name -> ampgrant.wire.v1.DepotWork
-	16, // 15: ampgrant.wire.v1.Snapshot.fragments:type_name -> ampgrant.wire.v1.Fragment
-	17, // 16: ampgrant.wire.v1.Snapshot.recovery:type_name -> ampgrant.wire.v1.Recovery
-	18, // 17: ampgrant.wire.v1.Snapshot.removed_bindings:type_name -> ampgrant.wire.v1.DeviceBinding
-	19, // 18: ampgrant.wire.v1.Snapshot.removed_elements:type_name -> ampgrant.wire.v1.Depot
-	20, // 19: ampgrant.wire.v1.Snapshot.cap_history:type_name -> ampgrant.wire.v1.StoredCapHistory
-	21, // 20: ampgrant.wire.v1.Snapshot.open_cap_periods:type_name -> ampgrant.wire.v1.OpenCapPeriod
-	22, // 21: ampgrant.wire.v1.Snapshot.cap_records:type_name -> ampgrant.wire.v1.CapRecord
-	23, // 22: ampgrant.wire.v1.Snapshot.totals:type_name -> ampgrant.wire.v1.StoredTotals
-	24, // 23: ampgrant.wire.v1.Snapshot.lost_epochs:type_name -> ampgrant.wire.v1.StoredLostEpochs
-	25, // 24: ampgrant.wire.v1.Snapshot.record_group:type_name -> ampgrant.wire.v1.RecordGroup
-	26, // 25: ampgrant.wire.v1.Snapshot.lineage:type_name -> ampgrant.wire.v1.Lineage
-	27, // 26: ampgrant.wire.v1.Snapshot.restore_holds:type_name -> ampgrant.wire.v1.RestoreHold
-	28, // 27: ampgrant.wire.v1.Snapshot.node_keys:type_name -> ampgrant.wire.v1.NodeKey
-	29, // 28: ampgrant.wire.v1.Snapshot.witnesses:type_name -> ampgrant.wire.v1.WitnessTable
-	30, // 29: ampgrant.wire.v1.Snapshot.manifest:type_name -> ampgrant.wire.v1.BackupManifest
-	31, // 30: ampgrant.wire.v1.Snapshot.clock:type_name -> ampgrant.wire.v1.ClockState
-	32, // 31: ampgrant.wire.v1.Snapshot.version4_billing:type_name -> ampgrant.wire.v1.Version4Billing
-	33, // 32: ampgrant.wire.v1.Snapshot.planning_items:type_name -> ampgrant.wire.v1.PlanningItem
+	12, // 10: ampgrant.wire.v1.Snapshot.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
+	13, // 11: ampgrant.wire.v1.Snapshot.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
+	14, // 12: ampgrant.wire.v1.Snapshot.fact_queues:type_name -> ampgrant.wire.v1.StoredFactQueue
+	15, // 13: ampgrant.wire.v1.Snapshot.nodes:type_name -> ampgrant.wire.v1.ExpectedNode
+	16, // 14: ampgrant.wire.v1.Snapshot.depot_work:type_name -> ampgrant.wire.v1.DepotWork
+	17, // 15: ampgrant.wire.v1.Snapshot.fragments:type_name -> ampgrant.wire.v1.Fragment
+	18, // 16: ampgrant.wire.v1.Snapshot.recovery:type_name -> ampgrant.wire.v1.Recovery
+	19, // 17: ampgrant.wire.v1.Snapshot.removed_bindings:type_name -> ampgrant.wire.v1.DeviceBinding
+	20, // 18: ampgrant.wire.v1.Snapshot.removed_elements:type_name -> ampgrant.wire.v1.Depot
+	21, // 19: ampgrant.wire.v1.Snapshot.cap_history:type_name -> ampgrant.wire.v1.StoredCapHistory
+	22, // 20: ampgrant.wire.v1.Snapshot.open_cap_periods:type_name -> ampgrant.wire.v1.OpenCapPeriod
+	23, // 21: ampgrant.wire.v1.Snapshot.cap_records:type_name -> ampgrant.wire.v1.CapRecord
+	24, // 22: ampgrant.wire.v1.Snapshot.totals:type_name -> ampgrant.wire.v1.StoredTotals
+	25, // 23: ampgrant.wire.v1.Snapshot.lost_epochs:type_name -> ampgrant.wire.v1.StoredLostEpochs
+	26, // 24: ampgrant.wire.v1.Snapshot.record_group:type_name -> ampgrant.wire.v1.RecordGroup
+	27, // 25: ampgrant.wire.v1.Snapshot.lineage:type_name -> ampgrant.wire.v1.Lineage
+	28, // 26: ampgrant.wire.v1.Snapshot.restore_holds:type_name -> ampgrant.wire.v1.RestoreHold
+	29, // 27: ampgrant.wire.v1.Snapshot.node_keys:type_name -> ampgrant.wire.v1.NodeKey
+	30, // 28: ampgrant.wire.v1.Snapshot.witnesses:type_name -> ampgrant.wire.v1.WitnessTable
+	31, // 29: ampgrant.wire.v1.Snapshot.manifest:type_name -> ampgrant.wire.v1.BackupManifest
+	32, // 30: ampgrant.wire.v1.Snapshot.clock:type_name -> ampgrant.wire.v1.ClockState
+	33, // 31: ampgrant.wire.v1.Snapshot.version4_billing:type_name -> ampgrant.wire.v1.Version4Billing
+	34, // 32: ampgrant.wire.v1.Snapshot.planning_items:type_name -> ampgrant.wire.v1.PlanningItem
 	5,  // 33: ampgrant.wire.v1.Snapshot.planning_revisions:type_name -> ampgrant.wire.v1.PlanningRevision
-	34, // 34: ampgrant.wire.v1.Snapshot.passwords:type_name -> ampgrant.wire.v1.PasswordList
-	19, // 35: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
-	19, // 36: ampgrant.wire.v1.StoredDepot.removed_config:type_name -> ampgrant.wire.v1.Depot
-	35, // 37: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
-	36, // 38: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	37, // 39: ampgrant.wire.v1.StoredDepot.readings:type_name -> ampgrant.wire.v1.Reading
-	38, // 40: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
-	39, // 41: ampgrant.wire.v1.StoredDepot.delegation:type_name -> ampgrant.wire.v1.Delegation
-	4,  // 42: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
-	40, // 43: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	35, // 34: ampgrant.wire.v1.Snapshot.passwords:type_name -> ampgrant.wire.v1.PasswordList
+	6,  // 35: ampgrant.wire.v1.Snapshot.person_revocations:type_name -> ampgrant.wire.v1.PersonRevocation
+	20, // 36: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
+	20, // 37: ampgrant.wire.v1.StoredDepot.removed_config:type_name -> ampgrant.wire.v1.Depot
+	36, // 38: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
+	37, // 39: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	38, // 40: ampgrant.wire.v1.StoredDepot.readings:type_name -> ampgrant.wire.v1.Reading
+	39, // 41: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
+	40, // 42: ampgrant.wire.v1.StoredDepot.delegation:type_name -> ampgrant.wire.v1.Delegation
+	4,  // 43: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
+	41, // 44: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_snapshot_proto_init() }
@@ -1245,7 +1314,7 @@ func file_ampgrant_wire_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_snapshot_proto_rawDesc), len(file_ampgrant_wire_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

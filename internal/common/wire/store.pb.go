@@ -137,7 +137,7 @@ func (x Refusal_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Code.Descriptor instead.
 func (Refusal_Code) EnumDescriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{15, 0}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // Write is one atomic change on behalf of a token. The state machine
@@ -181,7 +181,9 @@ type Write struct {
 	// are not replaced. With 0, the change replaces all fields.
 	ClientSchema uint32 `protobuf:"varint,150,opt,name=client_schema,json=clientSchema,proto3" json:"client_schema,omitempty"`
 	// Set by the leader beside confirm_recovery: the keys with which nodes are connected to it.
-	KeyIdsInUse   [][]byte `protobuf:"bytes,142,rep,name=key_ids_in_use,json=keyIdsInUse,proto3" json:"key_ids_in_use,omitempty"`
+	KeyIdsInUse [][]byte `protobuf:"bytes,142,rep,name=key_ids_in_use,json=keyIdsInUse,proto3" json:"key_ids_in_use,omitempty"`
+	// Set beside a create_token for a person, except by v0.5.0.
+	SignOn        *SignOn `protobuf:"bytes,200,opt,name=sign_on,json=signOn,proto3" json:"sign_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -430,6 +432,13 @@ func (x *Write) GetKeyIdsInUse() [][]byte {
 	return nil
 }
 
+func (x *Write) GetSignOn() *SignOn {
+	if x != nil {
+		return x.SignOn
+	}
+	return nil
+}
+
 type isWrite_Change interface {
 	isWrite_Change()
 }
@@ -538,6 +547,61 @@ func (*Write_Passwords) isWrite_Change() {}
 
 func (*Write_CloseSiteDepotId) isWrite_Change() {}
 
+// SignOn is what an api node has derived a person's token from.
+type SignOn struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of the tokens in Token.group_token_ids, in that order.
+	GroupFingerprints []uint64 `protobuf:"fixed64,1,rep,packed,name=group_fingerprints,json=groupFingerprints,proto3" json:"group_fingerprints,omitempty"`
+	// When the identity provider issued the ID token.
+	IssuedUnixMicros int64 `protobuf:"varint,2,opt,name=issued_unix_micros,json=issuedUnixMicros,proto3" json:"issued_unix_micros,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *SignOn) Reset() {
+	*x = SignOn{}
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignOn) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignOn) ProtoMessage() {}
+
+func (x *SignOn) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignOn.ProtoReflect.Descriptor instead.
+func (*SignOn) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SignOn) GetGroupFingerprints() []uint64 {
+	if x != nil {
+		return x.GroupFingerprints
+	}
+	return nil
+}
+
+func (x *SignOn) GetIssuedUnixMicros() int64 {
+	if x != nil {
+		return x.IssuedUnixMicros
+	}
+	return 0
+}
+
 type RuleBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Operations    []*RuleOperation       `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
@@ -547,7 +611,7 @@ type RuleBatch struct {
 
 func (x *RuleBatch) Reset() {
 	*x = RuleBatch{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[1]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +623,7 @@ func (x *RuleBatch) String() string {
 func (*RuleBatch) ProtoMessage() {}
 
 func (x *RuleBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[1]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +636,7 @@ func (x *RuleBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleBatch.ProtoReflect.Descriptor instead.
 func (*RuleBatch) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{1}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RuleBatch) GetOperations() []*RuleOperation {
@@ -597,7 +661,7 @@ type RuleOperation struct {
 
 func (x *RuleOperation) Reset() {
 	*x = RuleOperation{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[2]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +673,7 @@ func (x *RuleOperation) String() string {
 func (*RuleOperation) ProtoMessage() {}
 
 func (x *RuleOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[2]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +686,7 @@ func (x *RuleOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleOperation.ProtoReflect.Descriptor instead.
 func (*RuleOperation) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{2}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RuleOperation) GetId() string {
@@ -665,7 +729,7 @@ type PlanningBatch struct {
 
 func (x *PlanningBatch) Reset() {
 	*x = PlanningBatch{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[3]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +741,7 @@ func (x *PlanningBatch) String() string {
 func (*PlanningBatch) ProtoMessage() {}
 
 func (x *PlanningBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[3]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +754,7 @@ func (x *PlanningBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanningBatch.ProtoReflect.Descriptor instead.
 func (*PlanningBatch) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{3}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PlanningBatch) GetOperations() []*PlanningOperation {
@@ -722,7 +786,7 @@ type PlanningOperation struct {
 
 func (x *PlanningOperation) Reset() {
 	*x = PlanningOperation{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[4]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +798,7 @@ func (x *PlanningOperation) String() string {
 func (*PlanningOperation) ProtoMessage() {}
 
 func (x *PlanningOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[4]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +811,7 @@ func (x *PlanningOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanningOperation.ProtoReflect.Descriptor instead.
 func (*PlanningOperation) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{4}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PlanningOperation) GetKind() PlanningKind {
@@ -796,7 +860,7 @@ type Precondition struct {
 
 func (x *Precondition) Reset() {
 	*x = Precondition{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +872,7 @@ func (x *Precondition) String() string {
 func (*Precondition) ProtoMessage() {}
 
 func (x *Precondition) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +885,7 @@ func (x *Precondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Precondition.ProtoReflect.Descriptor instead.
 func (*Precondition) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{5}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Precondition) GetIfMatch() *VersionSet {
@@ -849,7 +913,7 @@ type VersionSet struct {
 
 func (x *VersionSet) Reset() {
 	*x = VersionSet{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +925,7 @@ func (x *VersionSet) String() string {
 func (*VersionSet) ProtoMessage() {}
 
 func (x *VersionSet) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +938,7 @@ func (x *VersionSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionSet.ProtoReflect.Descriptor instead.
 func (*VersionSet) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{6}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *VersionSet) GetAny() bool {
@@ -915,7 +979,7 @@ type TopologyChange struct {
 
 func (x *TopologyChange) Reset() {
 	*x = TopologyChange{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +991,7 @@ func (x *TopologyChange) String() string {
 func (*TopologyChange) ProtoMessage() {}
 
 func (x *TopologyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1004,7 @@ func (x *TopologyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
 func (*TopologyChange) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{7}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TopologyChange) GetPutDepots() []*Depot {
@@ -1031,7 +1095,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1107,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1120,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{8}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Token) GetId() string {
@@ -1141,7 +1205,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[9]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1217,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[9]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1230,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{9}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Caller) GetTokenId() string {
@@ -1208,7 +1272,7 @@ type WriteResult struct {
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[10]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1284,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[10]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1297,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{10}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WriteResult) GetVersion() uint64 {
@@ -1315,7 +1379,7 @@ type OmittedField struct {
 
 func (x *OmittedField) Reset() {
 	*x = OmittedField{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[11]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1391,7 @@ func (x *OmittedField) String() string {
 func (*OmittedField) ProtoMessage() {}
 
 func (x *OmittedField) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[11]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1404,7 @@ func (x *OmittedField) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OmittedField.ProtoReflect.Descriptor instead.
 func (*OmittedField) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{11}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OmittedField) GetName() string {
@@ -1385,7 +1449,7 @@ type Preview struct {
 
 func (x *Preview) Reset() {
 	*x = Preview{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[12]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1461,7 @@ func (x *Preview) String() string {
 func (*Preview) ProtoMessage() {}
 
 func (x *Preview) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[12]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1474,7 @@ func (x *Preview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preview.ProtoReflect.Descriptor instead.
 func (*Preview) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{12}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Preview) GetDepots() []*DepotPreview {
@@ -1448,7 +1512,7 @@ type BudgetQuery struct {
 
 func (x *BudgetQuery) Reset() {
 	*x = BudgetQuery{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[13]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1524,7 @@ func (x *BudgetQuery) String() string {
 func (*BudgetQuery) ProtoMessage() {}
 
 func (x *BudgetQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[13]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1537,7 @@ func (x *BudgetQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BudgetQuery.ProtoReflect.Descriptor instead.
 func (*BudgetQuery) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{13}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BudgetQuery) GetPutTotals() []*Rule {
@@ -1511,7 +1575,7 @@ type ScheduleEdit struct {
 
 func (x *ScheduleEdit) Reset() {
 	*x = ScheduleEdit{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[14]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1587,7 @@ func (x *ScheduleEdit) String() string {
 func (*ScheduleEdit) ProtoMessage() {}
 
 func (x *ScheduleEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[14]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1600,7 @@ func (x *ScheduleEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleEdit.ProtoReflect.Descriptor instead.
 func (*ScheduleEdit) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{14}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ScheduleEdit) GetRuleId() string {
@@ -1586,7 +1650,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[15]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1662,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[15]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1675,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{15}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Refusal) GetCode() Refusal_Code {
@@ -1691,7 +1755,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[16]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1767,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[16]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1780,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{16}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Read) GetTokenId() string {
@@ -1961,7 +2025,7 @@ type PlanningFilter struct {
 
 func (x *PlanningFilter) Reset() {
 	*x = PlanningFilter{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[17]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1973,7 +2037,7 @@ func (x *PlanningFilter) String() string {
 func (*PlanningFilter) ProtoMessage() {}
 
 func (x *PlanningFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[17]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1986,7 +2050,7 @@ func (x *PlanningFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanningFilter.ProtoReflect.Descriptor instead.
 func (*PlanningFilter) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{17}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PlanningFilter) GetKind() PlanningKind {
@@ -2061,7 +2125,7 @@ type RuleFilter struct {
 
 func (x *RuleFilter) Reset() {
 	*x = RuleFilter{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[18]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2137,7 @@ func (x *RuleFilter) String() string {
 func (*RuleFilter) ProtoMessage() {}
 
 func (x *RuleFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[18]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2150,7 @@ func (x *RuleFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleFilter.ProtoReflect.Descriptor instead.
 func (*RuleFilter) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{18}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RuleFilter) GetTier() string {
@@ -2141,7 +2205,7 @@ type TopologyFilter struct {
 
 func (x *TopologyFilter) Reset() {
 	*x = TopologyFilter{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[19]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2153,7 +2217,7 @@ func (x *TopologyFilter) String() string {
 func (*TopologyFilter) ProtoMessage() {}
 
 func (x *TopologyFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[19]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2166,7 +2230,7 @@ func (x *TopologyFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyFilter.ProtoReflect.Descriptor instead.
 func (*TopologyFilter) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{19}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TopologyFilter) GetDepotIds() []string {
@@ -2188,7 +2252,7 @@ type DeviceFilter struct {
 
 func (x *DeviceFilter) Reset() {
 	*x = DeviceFilter{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[20]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2200,7 +2264,7 @@ func (x *DeviceFilter) String() string {
 func (*DeviceFilter) ProtoMessage() {}
 
 func (x *DeviceFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[20]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +2277,7 @@ func (x *DeviceFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceFilter.ProtoReflect.Descriptor instead.
 func (*DeviceFilter) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{20}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DeviceFilter) GetDepotId() string {
@@ -2255,7 +2319,7 @@ type DeviceBinding struct {
 
 func (x *DeviceBinding) Reset() {
 	*x = DeviceBinding{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[21]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2267,7 +2331,7 @@ func (x *DeviceBinding) String() string {
 func (*DeviceBinding) ProtoMessage() {}
 
 func (x *DeviceBinding) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[21]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2280,7 +2344,7 @@ func (x *DeviceBinding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceBinding.ProtoReflect.Descriptor instead.
 func (*DeviceBinding) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{21}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DeviceBinding) GetChargerId() string {
@@ -2349,7 +2413,7 @@ type AuditFilter struct {
 
 func (x *AuditFilter) Reset() {
 	*x = AuditFilter{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[22]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +2425,7 @@ func (x *AuditFilter) String() string {
 func (*AuditFilter) ProtoMessage() {}
 
 func (x *AuditFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[22]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2438,7 @@ func (x *AuditFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditFilter.ProtoReflect.Descriptor instead.
 func (*AuditFilter) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{22}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AuditFilter) GetRuleId() string {
@@ -2458,7 +2522,7 @@ type ReadResult struct {
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[23]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2534,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[23]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2547,7 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{23}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReadResult) GetRefusal() *Refusal {
@@ -2681,7 +2745,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[24]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2693,7 +2757,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[24]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2706,7 +2770,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{24}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AuditEntry) GetNumber() uint64 {
@@ -2834,7 +2898,7 @@ type AuditGap struct {
 
 func (x *AuditGap) Reset() {
 	*x = AuditGap{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[25]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2846,7 +2910,7 @@ func (x *AuditGap) String() string {
 func (*AuditGap) ProtoMessage() {}
 
 func (x *AuditGap) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[25]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2859,7 +2923,7 @@ func (x *AuditGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditGap.ProtoReflect.Descriptor instead.
 func (*AuditGap) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{25}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AuditGap) GetAfterNumber() uint64 {
@@ -2913,7 +2977,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[26]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +2989,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[26]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2938,7 +3002,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{26}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Directory) GetRevision() uint64 {
@@ -3013,7 +3077,7 @@ type ControllerEntry struct {
 
 func (x *ControllerEntry) Reset() {
 	*x = ControllerEntry{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[27]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3025,7 +3089,7 @@ func (x *ControllerEntry) String() string {
 func (*ControllerEntry) ProtoMessage() {}
 
 func (x *ControllerEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[27]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3038,7 +3102,7 @@ func (x *ControllerEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerEntry.ProtoReflect.Descriptor instead.
 func (*ControllerEntry) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{27}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ControllerEntry) GetName() string {
@@ -3102,7 +3166,7 @@ type DepotEntry struct {
 
 func (x *DepotEntry) Reset() {
 	*x = DepotEntry{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[28]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3114,7 +3178,7 @@ func (x *DepotEntry) String() string {
 func (*DepotEntry) ProtoMessage() {}
 
 func (x *DepotEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[28]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3127,7 +3191,7 @@ func (x *DepotEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotEntry.ProtoReflect.Descriptor instead.
 func (*DepotEntry) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{28}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DepotEntry) GetId() string {
@@ -3206,7 +3270,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[29]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3218,7 +3282,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[29]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3231,7 +3295,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{29}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Recovery) GetTokenId() string {
@@ -3315,7 +3379,8 @@ var File_ampgrant_wire_v1_store_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/store.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a ampgrant/wire/v1/passwords.proto\x1a\x1fampgrant/wire/v1/planning.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1bampgrant/wire/v1/site.proto\x1a\x1campgrant/wire/v1/total.proto\"\xd6\t\n" +
+	"\x1campgrant/wire/v1/store.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a ampgrant/wire/v1/passwords.proto\x1a\x1fampgrant/wire/v1/planning.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1bampgrant/wire/v1/site.proto\x1a\x1campgrant/wire/v1/total.proto\"\x8a\n" +
+	"\n" +
 	"\x05Write\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12+\n" +
 	"\x11token_fingerprint\x18\r \x01(\x06R\x10tokenFingerprint\x12'\n" +
@@ -3342,8 +3407,12 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	" \x01(\x0e2\x1a.ampgrant.wire.v1.PriorityR\bpriority\x12'\n" +
 	"\x10allow_key_in_use\x18\x16 \x01(\bR\rallowKeyInUse\x12$\n" +
 	"\rclient_schema\x18\x96\x01 \x01(\rR\fclientSchema\x12$\n" +
-	"\x0ekey_ids_in_use\x18\x8e\x01 \x03(\fR\vkeyIdsInUseB\b\n" +
-	"\x06changeJ\x04\b\f\x10\r\"L\n" +
+	"\x0ekey_ids_in_use\x18\x8e\x01 \x03(\fR\vkeyIdsInUse\x122\n" +
+	"\asign_on\x18\xc8\x01 \x01(\v2\x18.ampgrant.wire.v1.SignOnR\x06signOnB\b\n" +
+	"\x06changeJ\x04\b\f\x10\r\"e\n" +
+	"\x06SignOn\x12-\n" +
+	"\x12group_fingerprints\x18\x01 \x03(\x06R\x11groupFingerprints\x12,\n" +
+	"\x12issued_unix_micros\x18\x02 \x01(\x03R\x10issuedUnixMicros\"L\n" +
 	"\tRuleBatch\x12?\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x1f.ampgrant.wire.v1.RuleOperationR\n" +
@@ -3638,137 +3707,139 @@ func file_ampgrant_wire_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_ampgrant_wire_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ampgrant_wire_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_ampgrant_wire_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_ampgrant_wire_v1_store_proto_goTypes = []any{
 	(Priority)(0),             // 0: ampgrant.wire.v1.Priority
 	(Refusal_Code)(0),         // 1: ampgrant.wire.v1.Refusal.Code
 	(*Write)(nil),             // 2: ampgrant.wire.v1.Write
-	(*RuleBatch)(nil),         // 3: ampgrant.wire.v1.RuleBatch
-	(*RuleOperation)(nil),     // 4: ampgrant.wire.v1.RuleOperation
-	(*PlanningBatch)(nil),     // 5: ampgrant.wire.v1.PlanningBatch
-	(*PlanningOperation)(nil), // 6: ampgrant.wire.v1.PlanningOperation
-	(*Precondition)(nil),      // 7: ampgrant.wire.v1.Precondition
-	(*VersionSet)(nil),        // 8: ampgrant.wire.v1.VersionSet
-	(*TopologyChange)(nil),    // 9: ampgrant.wire.v1.TopologyChange
-	(*Token)(nil),             // 10: ampgrant.wire.v1.Token
-	(*Caller)(nil),            // 11: ampgrant.wire.v1.Caller
-	(*WriteResult)(nil),       // 12: ampgrant.wire.v1.WriteResult
-	(*OmittedField)(nil),      // 13: ampgrant.wire.v1.OmittedField
-	(*Preview)(nil),           // 14: ampgrant.wire.v1.Preview
-	(*BudgetQuery)(nil),       // 15: ampgrant.wire.v1.BudgetQuery
-	(*ScheduleEdit)(nil),      // 16: ampgrant.wire.v1.ScheduleEdit
-	(*Refusal)(nil),           // 17: ampgrant.wire.v1.Refusal
-	(*Read)(nil),              // 18: ampgrant.wire.v1.Read
-	(*PlanningFilter)(nil),    // 19: ampgrant.wire.v1.PlanningFilter
-	(*RuleFilter)(nil),        // 20: ampgrant.wire.v1.RuleFilter
-	(*TopologyFilter)(nil),    // 21: ampgrant.wire.v1.TopologyFilter
-	(*DeviceFilter)(nil),      // 22: ampgrant.wire.v1.DeviceFilter
-	(*DeviceBinding)(nil),     // 23: ampgrant.wire.v1.DeviceBinding
-	(*AuditFilter)(nil),       // 24: ampgrant.wire.v1.AuditFilter
-	(*ReadResult)(nil),        // 25: ampgrant.wire.v1.ReadResult
-	(*AuditEntry)(nil),        // 26: ampgrant.wire.v1.AuditEntry
-	(*AuditGap)(nil),          // 27: ampgrant.wire.v1.AuditGap
-	(*Directory)(nil),         // 28: ampgrant.wire.v1.Directory
-	(*ControllerEntry)(nil),   // 29: ampgrant.wire.v1.ControllerEntry
-	(*DepotEntry)(nil),        // 30: ampgrant.wire.v1.DepotEntry
-	(*Recovery)(nil),          // 31: ampgrant.wire.v1.Recovery
-	nil,                       // 32: ampgrant.wire.v1.Token.LabelsEntry
-	nil,                       // 33: ampgrant.wire.v1.DepotEntry.LabelsEntry
-	(*Reading)(nil),           // 34: ampgrant.wire.v1.Reading
-	(*IdSelection)(nil),       // 35: ampgrant.wire.v1.IdSelection
-	(*PasswordBatch)(nil),     // 36: ampgrant.wire.v1.PasswordBatch
-	(*Rule)(nil),              // 37: ampgrant.wire.v1.Rule
-	(PlanningKind)(0),         // 38: ampgrant.wire.v1.PlanningKind
-	(*PlanningItem)(nil),      // 39: ampgrant.wire.v1.PlanningItem
-	(*Depot)(nil),             // 40: ampgrant.wire.v1.Depot
-	(*DepotPreview)(nil),      // 41: ampgrant.wire.v1.DepotPreview
-	(*WideRuleUpdate)(nil),    // 42: ampgrant.wire.v1.WideRuleUpdate
-	(*DemandPreview)(nil),     // 43: ampgrant.wire.v1.DemandPreview
-	(*CapHistoryFilter)(nil),  // 44: ampgrant.wire.v1.CapHistoryFilter
-	(*ShortfallFilter)(nil),   // 45: ampgrant.wire.v1.ShortfallFilter
-	(*CapHistoryResult)(nil),  // 46: ampgrant.wire.v1.CapHistoryResult
-	(*DepotShortfalls)(nil),   // 47: ampgrant.wire.v1.DepotShortfalls
-	(*TotalStatus)(nil),       // 48: ampgrant.wire.v1.TotalStatus
-	(*RecoveryReview)(nil),    // 49: ampgrant.wire.v1.RecoveryReview
-	(*Site)(nil),              // 50: ampgrant.wire.v1.Site
-	(*SiteOutage)(nil),        // 51: ampgrant.wire.v1.SiteOutage
+	(*SignOn)(nil),            // 3: ampgrant.wire.v1.SignOn
+	(*RuleBatch)(nil),         // 4: ampgrant.wire.v1.RuleBatch
+	(*RuleOperation)(nil),     // 5: ampgrant.wire.v1.RuleOperation
+	(*PlanningBatch)(nil),     // 6: ampgrant.wire.v1.PlanningBatch
+	(*PlanningOperation)(nil), // 7: ampgrant.wire.v1.PlanningOperation
+	(*Precondition)(nil),      // 8: ampgrant.wire.v1.Precondition
+	(*VersionSet)(nil),        // 9: ampgrant.wire.v1.VersionSet
+	(*TopologyChange)(nil),    // 10: ampgrant.wire.v1.TopologyChange
+	(*Token)(nil),             // 11: ampgrant.wire.v1.Token
+	(*Caller)(nil),            // 12: ampgrant.wire.v1.Caller
+	(*WriteResult)(nil),       // 13: ampgrant.wire.v1.WriteResult
+	(*OmittedField)(nil),      // 14: ampgrant.wire.v1.OmittedField
+	(*Preview)(nil),           // 15: ampgrant.wire.v1.Preview
+	(*BudgetQuery)(nil),       // 16: ampgrant.wire.v1.BudgetQuery
+	(*ScheduleEdit)(nil),      // 17: ampgrant.wire.v1.ScheduleEdit
+	(*Refusal)(nil),           // 18: ampgrant.wire.v1.Refusal
+	(*Read)(nil),              // 19: ampgrant.wire.v1.Read
+	(*PlanningFilter)(nil),    // 20: ampgrant.wire.v1.PlanningFilter
+	(*RuleFilter)(nil),        // 21: ampgrant.wire.v1.RuleFilter
+	(*TopologyFilter)(nil),    // 22: ampgrant.wire.v1.TopologyFilter
+	(*DeviceFilter)(nil),      // 23: ampgrant.wire.v1.DeviceFilter
+	(*DeviceBinding)(nil),     // 24: ampgrant.wire.v1.DeviceBinding
+	(*AuditFilter)(nil),       // 25: ampgrant.wire.v1.AuditFilter
+	(*ReadResult)(nil),        // 26: ampgrant.wire.v1.ReadResult
+	(*AuditEntry)(nil),        // 27: ampgrant.wire.v1.AuditEntry
+	(*AuditGap)(nil),          // 28: ampgrant.wire.v1.AuditGap
+	(*Directory)(nil),         // 29: ampgrant.wire.v1.Directory
+	(*ControllerEntry)(nil),   // 30: ampgrant.wire.v1.ControllerEntry
+	(*DepotEntry)(nil),        // 31: ampgrant.wire.v1.DepotEntry
+	(*Recovery)(nil),          // 32: ampgrant.wire.v1.Recovery
+	nil,                       // 33: ampgrant.wire.v1.Token.LabelsEntry
+	nil,                       // 34: ampgrant.wire.v1.DepotEntry.LabelsEntry
+	(*Reading)(nil),           // 35: ampgrant.wire.v1.Reading
+	(*IdSelection)(nil),       // 36: ampgrant.wire.v1.IdSelection
+	(*PasswordBatch)(nil),     // 37: ampgrant.wire.v1.PasswordBatch
+	(*Rule)(nil),              // 38: ampgrant.wire.v1.Rule
+	(PlanningKind)(0),         // 39: ampgrant.wire.v1.PlanningKind
+	(*PlanningItem)(nil),      // 40: ampgrant.wire.v1.PlanningItem
+	(*Depot)(nil),             // 41: ampgrant.wire.v1.Depot
+	(*DepotPreview)(nil),      // 42: ampgrant.wire.v1.DepotPreview
+	(*WideRuleUpdate)(nil),    // 43: ampgrant.wire.v1.WideRuleUpdate
+	(*DemandPreview)(nil),     // 44: ampgrant.wire.v1.DemandPreview
+	(*CapHistoryFilter)(nil),  // 45: ampgrant.wire.v1.CapHistoryFilter
+	(*ShortfallFilter)(nil),   // 46: ampgrant.wire.v1.ShortfallFilter
+	(*CapHistoryResult)(nil),  // 47: ampgrant.wire.v1.CapHistoryResult
+	(*DepotShortfalls)(nil),   // 48: ampgrant.wire.v1.DepotShortfalls
+	(*TotalStatus)(nil),       // 49: ampgrant.wire.v1.TotalStatus
+	(*RecoveryReview)(nil),    // 50: ampgrant.wire.v1.RecoveryReview
+	(*Site)(nil),              // 51: ampgrant.wire.v1.Site
+	(*SiteOutage)(nil),        // 52: ampgrant.wire.v1.SiteOutage
 }
 var file_ampgrant_wire_v1_store_proto_depIdxs = []int32{
-	3,  // 0: ampgrant.wire.v1.Write.rules:type_name -> ampgrant.wire.v1.RuleBatch
-	9,  // 1: ampgrant.wire.v1.Write.topology:type_name -> ampgrant.wire.v1.TopologyChange
-	10, // 2: ampgrant.wire.v1.Write.create_token:type_name -> ampgrant.wire.v1.Token
-	34, // 3: ampgrant.wire.v1.Write.reading:type_name -> ampgrant.wire.v1.Reading
-	35, // 4: ampgrant.wire.v1.Write.enable_tokens:type_name -> ampgrant.wire.v1.IdSelection
-	35, // 5: ampgrant.wire.v1.Write.attest_depots:type_name -> ampgrant.wire.v1.IdSelection
-	5,  // 6: ampgrant.wire.v1.Write.planning:type_name -> ampgrant.wire.v1.PlanningBatch
-	36, // 7: ampgrant.wire.v1.Write.passwords:type_name -> ampgrant.wire.v1.PasswordBatch
+	4,  // 0: ampgrant.wire.v1.Write.rules:type_name -> ampgrant.wire.v1.RuleBatch
+	10, // 1: ampgrant.wire.v1.Write.topology:type_name -> ampgrant.wire.v1.TopologyChange
+	11, // 2: ampgrant.wire.v1.Write.create_token:type_name -> ampgrant.wire.v1.Token
+	35, // 3: ampgrant.wire.v1.Write.reading:type_name -> ampgrant.wire.v1.Reading
+	36, // 4: ampgrant.wire.v1.Write.enable_tokens:type_name -> ampgrant.wire.v1.IdSelection
+	36, // 5: ampgrant.wire.v1.Write.attest_depots:type_name -> ampgrant.wire.v1.IdSelection
+	6,  // 6: ampgrant.wire.v1.Write.planning:type_name -> ampgrant.wire.v1.PlanningBatch
+	37, // 7: ampgrant.wire.v1.Write.passwords:type_name -> ampgrant.wire.v1.PasswordBatch
 	0,  // 8: ampgrant.wire.v1.Write.priority:type_name -> ampgrant.wire.v1.Priority
-	4,  // 9: ampgrant.wire.v1.RuleBatch.operations:type_name -> ampgrant.wire.v1.RuleOperation
-	37, // 10: ampgrant.wire.v1.RuleOperation.rule:type_name -> ampgrant.wire.v1.Rule
-	7,  // 11: ampgrant.wire.v1.RuleOperation.precondition:type_name -> ampgrant.wire.v1.Precondition
-	6,  // 12: ampgrant.wire.v1.PlanningBatch.operations:type_name -> ampgrant.wire.v1.PlanningOperation
-	38, // 13: ampgrant.wire.v1.PlanningOperation.kind:type_name -> ampgrant.wire.v1.PlanningKind
-	39, // 14: ampgrant.wire.v1.PlanningOperation.item:type_name -> ampgrant.wire.v1.PlanningItem
-	7,  // 15: ampgrant.wire.v1.PlanningOperation.precondition:type_name -> ampgrant.wire.v1.Precondition
-	8,  // 16: ampgrant.wire.v1.Precondition.if_match:type_name -> ampgrant.wire.v1.VersionSet
-	8,  // 17: ampgrant.wire.v1.Precondition.if_none_match:type_name -> ampgrant.wire.v1.VersionSet
-	40, // 18: ampgrant.wire.v1.TopologyChange.put_depots:type_name -> ampgrant.wire.v1.Depot
-	7,  // 19: ampgrant.wire.v1.TopologyChange.precondition:type_name -> ampgrant.wire.v1.Precondition
-	32, // 20: ampgrant.wire.v1.Token.labels:type_name -> ampgrant.wire.v1.Token.LabelsEntry
-	17, // 21: ampgrant.wire.v1.WriteResult.refusal:type_name -> ampgrant.wire.v1.Refusal
-	14, // 22: ampgrant.wire.v1.WriteResult.preview:type_name -> ampgrant.wire.v1.Preview
-	14, // 23: ampgrant.wire.v1.WriteResult.immediate_preview:type_name -> ampgrant.wire.v1.Preview
-	16, // 24: ampgrant.wire.v1.WriteResult.schedule_edits:type_name -> ampgrant.wire.v1.ScheduleEdit
-	13, // 25: ampgrant.wire.v1.WriteResult.omitted_fields:type_name -> ampgrant.wire.v1.OmittedField
-	41, // 26: ampgrant.wire.v1.Preview.depots:type_name -> ampgrant.wire.v1.DepotPreview
-	42, // 27: ampgrant.wire.v1.Preview.wide:type_name -> ampgrant.wire.v1.WideRuleUpdate
-	15, // 28: ampgrant.wire.v1.Preview.budget_query:type_name -> ampgrant.wire.v1.BudgetQuery
-	37, // 29: ampgrant.wire.v1.BudgetQuery.put_totals:type_name -> ampgrant.wire.v1.Rule
-	43, // 30: ampgrant.wire.v1.BudgetQuery.demands:type_name -> ampgrant.wire.v1.DemandPreview
-	37, // 31: ampgrant.wire.v1.ScheduleEdit.old_rule:type_name -> ampgrant.wire.v1.Rule
-	37, // 32: ampgrant.wire.v1.ScheduleEdit.new_rule:type_name -> ampgrant.wire.v1.Rule
-	1,  // 33: ampgrant.wire.v1.Refusal.code:type_name -> ampgrant.wire.v1.Refusal.Code
-	20, // 34: ampgrant.wire.v1.Read.rules:type_name -> ampgrant.wire.v1.RuleFilter
-	21, // 35: ampgrant.wire.v1.Read.topology:type_name -> ampgrant.wire.v1.TopologyFilter
-	24, // 36: ampgrant.wire.v1.Read.audit:type_name -> ampgrant.wire.v1.AuditFilter
-	2,  // 37: ampgrant.wire.v1.Read.dry_run:type_name -> ampgrant.wire.v1.Write
-	15, // 38: ampgrant.wire.v1.Read.budgets:type_name -> ampgrant.wire.v1.BudgetQuery
-	22, // 39: ampgrant.wire.v1.Read.devices:type_name -> ampgrant.wire.v1.DeviceFilter
-	44, // 40: ampgrant.wire.v1.Read.cap_history:type_name -> ampgrant.wire.v1.CapHistoryFilter
-	45, // 41: ampgrant.wire.v1.Read.shortfalls:type_name -> ampgrant.wire.v1.ShortfallFilter
-	19, // 42: ampgrant.wire.v1.Read.planning:type_name -> ampgrant.wire.v1.PlanningFilter
-	38, // 43: ampgrant.wire.v1.PlanningFilter.kind:type_name -> ampgrant.wire.v1.PlanningKind
-	17, // 44: ampgrant.wire.v1.ReadResult.refusal:type_name -> ampgrant.wire.v1.Refusal
-	37, // 45: ampgrant.wire.v1.ReadResult.rules:type_name -> ampgrant.wire.v1.Rule
-	40, // 46: ampgrant.wire.v1.ReadResult.depots:type_name -> ampgrant.wire.v1.Depot
-	26, // 47: ampgrant.wire.v1.ReadResult.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
-	12, // 48: ampgrant.wire.v1.ReadResult.dry_run_result:type_name -> ampgrant.wire.v1.WriteResult
-	41, // 49: ampgrant.wire.v1.ReadResult.budget_previews:type_name -> ampgrant.wire.v1.DepotPreview
-	27, // 50: ampgrant.wire.v1.ReadResult.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
-	23, // 51: ampgrant.wire.v1.ReadResult.devices:type_name -> ampgrant.wire.v1.DeviceBinding
-	46, // 52: ampgrant.wire.v1.ReadResult.cap_history:type_name -> ampgrant.wire.v1.CapHistoryResult
-	47, // 53: ampgrant.wire.v1.ReadResult.shortfalls:type_name -> ampgrant.wire.v1.DepotShortfalls
-	48, // 54: ampgrant.wire.v1.ReadResult.total:type_name -> ampgrant.wire.v1.TotalStatus
-	49, // 55: ampgrant.wire.v1.ReadResult.recovery:type_name -> ampgrant.wire.v1.RecoveryReview
-	39, // 56: ampgrant.wire.v1.ReadResult.planning_items:type_name -> ampgrant.wire.v1.PlanningItem
-	37, // 57: ampgrant.wire.v1.AuditEntry.rule:type_name -> ampgrant.wire.v1.Rule
-	37, // 58: ampgrant.wire.v1.AuditEntry.previous_rule:type_name -> ampgrant.wire.v1.Rule
-	40, // 59: ampgrant.wire.v1.AuditEntry.depot:type_name -> ampgrant.wire.v1.Depot
-	40, // 60: ampgrant.wire.v1.AuditEntry.previous_depot:type_name -> ampgrant.wire.v1.Depot
-	39, // 61: ampgrant.wire.v1.AuditEntry.planning_item:type_name -> ampgrant.wire.v1.PlanningItem
-	39, // 62: ampgrant.wire.v1.AuditEntry.previous_planning_item:type_name -> ampgrant.wire.v1.PlanningItem
-	29, // 63: ampgrant.wire.v1.Directory.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
-	30, // 64: ampgrant.wire.v1.Directory.depots:type_name -> ampgrant.wire.v1.DepotEntry
-	10, // 65: ampgrant.wire.v1.Directory.tokens:type_name -> ampgrant.wire.v1.Token
-	31, // 66: ampgrant.wire.v1.Directory.recovery:type_name -> ampgrant.wire.v1.Recovery
-	50, // 67: ampgrant.wire.v1.ControllerEntry.site:type_name -> ampgrant.wire.v1.Site
-	33, // 68: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
-	51, // 69: ampgrant.wire.v1.DepotEntry.outage:type_name -> ampgrant.wire.v1.SiteOutage
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	3,  // 9: ampgrant.wire.v1.Write.sign_on:type_name -> ampgrant.wire.v1.SignOn
+	5,  // 10: ampgrant.wire.v1.RuleBatch.operations:type_name -> ampgrant.wire.v1.RuleOperation
+	38, // 11: ampgrant.wire.v1.RuleOperation.rule:type_name -> ampgrant.wire.v1.Rule
+	8,  // 12: ampgrant.wire.v1.RuleOperation.precondition:type_name -> ampgrant.wire.v1.Precondition
+	7,  // 13: ampgrant.wire.v1.PlanningBatch.operations:type_name -> ampgrant.wire.v1.PlanningOperation
+	39, // 14: ampgrant.wire.v1.PlanningOperation.kind:type_name -> ampgrant.wire.v1.PlanningKind
+	40, // 15: ampgrant.wire.v1.PlanningOperation.item:type_name -> ampgrant.wire.v1.PlanningItem
+	8,  // 16: ampgrant.wire.v1.PlanningOperation.precondition:type_name -> ampgrant.wire.v1.Precondition
+	9,  // 17: ampgrant.wire.v1.Precondition.if_match:type_name -> ampgrant.wire.v1.VersionSet
+	9,  // 18: ampgrant.wire.v1.Precondition.if_none_match:type_name -> ampgrant.wire.v1.VersionSet
+	41, // 19: ampgrant.wire.v1.TopologyChange.put_depots:type_name -> ampgrant.wire.v1.Depot
+	8,  // 20: ampgrant.wire.v1.TopologyChange.precondition:type_name -> ampgrant.wire.v1.Precondition
+	33, // 21: ampgrant.wire.v1.Token.labels:type_name -> ampgrant.wire.v1.Token.LabelsEntry
+	18, // 22: ampgrant.wire.v1.WriteResult.refusal:type_name -> ampgrant.wire.v1.Refusal
+	15, // 23: ampgrant.wire.v1.WriteResult.preview:type_name -> ampgrant.wire.v1.Preview
+	15, // 24: ampgrant.wire.v1.WriteResult.immediate_preview:type_name -> ampgrant.wire.v1.Preview
+	17, // 25: ampgrant.wire.v1.WriteResult.schedule_edits:type_name -> ampgrant.wire.v1.ScheduleEdit
+	14, // 26: ampgrant.wire.v1.WriteResult.omitted_fields:type_name -> ampgrant.wire.v1.OmittedField
+	42, // 27: ampgrant.wire.v1.Preview.depots:type_name -> ampgrant.wire.v1.DepotPreview
+	43, // 28: ampgrant.wire.v1.Preview.wide:type_name -> ampgrant.wire.v1.WideRuleUpdate
+	16, // 29: ampgrant.wire.v1.Preview.budget_query:type_name -> ampgrant.wire.v1.BudgetQuery
+	38, // 30: ampgrant.wire.v1.BudgetQuery.put_totals:type_name -> ampgrant.wire.v1.Rule
+	44, // 31: ampgrant.wire.v1.BudgetQuery.demands:type_name -> ampgrant.wire.v1.DemandPreview
+	38, // 32: ampgrant.wire.v1.ScheduleEdit.old_rule:type_name -> ampgrant.wire.v1.Rule
+	38, // 33: ampgrant.wire.v1.ScheduleEdit.new_rule:type_name -> ampgrant.wire.v1.Rule
+	1,  // 34: ampgrant.wire.v1.Refusal.code:type_name -> ampgrant.wire.v1.Refusal.Code
+	21, // 35: ampgrant.wire.v1.Read.rules:type_name -> ampgrant.wire.v1.RuleFilter
+	22, // 36: ampgrant.wire.v1.Read.topology:type_name -> ampgrant.wire.v1.TopologyFilter
+	25, // 37: ampgrant.wire.v1.Read.audit:type_name -> ampgrant.wire.v1.AuditFilter
+	2,  // 38: ampgrant.wire.v1.Read.dry_run:type_name -> ampgrant.wire.v1.Write
+	16, // 39: ampgrant.wire.v1.Read.budgets:type_name -> ampgrant.wire.v1.BudgetQuery
+	23, // 40: ampgrant.wire.v1.Read.devices:type_name -> ampgrant.wire.v1.DeviceFilter
+	45, // 41: ampgrant.wire.v1.Read.cap_history:type_name -> ampgrant.wire.v1.CapHistoryFilter
+	46, // 42: ampgrant.wire.v1.Read.shortfalls:type_name -> ampgrant.wire.v1.ShortfallFilter
+	20, // 43: ampgrant.wire.v1.Read.planning:type_name -> ampgrant.wire.v1.PlanningFilter
+	39, // 44: ampgrant.wire.v1.PlanningFilter.kind:type_name -> ampgrant.wire.v1.PlanningKind
+	18, // 45: ampgrant.wire.v1.ReadResult.refusal:type_name -> ampgrant.wire.v1.Refusal
+	38, // 46: ampgrant.wire.v1.ReadResult.rules:type_name -> ampgrant.wire.v1.Rule
+	41, // 47: ampgrant.wire.v1.ReadResult.depots:type_name -> ampgrant.wire.v1.Depot
+	27, // 48: ampgrant.wire.v1.ReadResult.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
+	13, // 49: ampgrant.wire.v1.ReadResult.dry_run_result:type_name -> ampgrant.wire.v1.WriteResult
+	42, // 50: ampgrant.wire.v1.ReadResult.budget_previews:type_name -> ampgrant.wire.v1.DepotPreview
+	28, // 51: ampgrant.wire.v1.ReadResult.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
+	24, // 52: ampgrant.wire.v1.ReadResult.devices:type_name -> ampgrant.wire.v1.DeviceBinding
+	47, // 53: ampgrant.wire.v1.ReadResult.cap_history:type_name -> ampgrant.wire.v1.CapHistoryResult
+	48, // 54: ampgrant.wire.v1.ReadResult.shortfalls:type_name -> ampgrant.wire.v1.DepotShortfalls
+	49, // 55: ampgrant.wire.v1.ReadResult.total:type_name -> ampgrant.wire.v1.TotalStatus
+	50, // 56: ampgrant.wire.v1.ReadResult.recovery:type_name -> ampgrant.wire.v1.RecoveryReview
+	40, // 57: ampgrant.wire.v1.ReadResult.planning_items:type_name -> ampgrant.wire.v1.PlanningItem
+	38, // 58: ampgrant.wire.v1.AuditEntry.rule:type_name -> ampgrant.wire.v1.Rule
+	38, // 59: ampgrant.wire.v1.AuditEntry.previous_rule:type_name -> ampgrant.wire.v1.Rule
+	41, // 60: ampgrant.wire.v1.AuditEntry.depot:type_name -> ampgrant.wire.v1.Depot
+	41, // 61: ampgrant.wire.v1.AuditEntry.previous_depot:type_name -> ampgrant.wire.v1.Depot
+	40, // 62: ampgrant.wire.v1.AuditEntry.planning_item:type_name -> ampgrant.wire.v1.PlanningItem
+	40, // 63: ampgrant.wire.v1.AuditEntry.previous_planning_item:type_name -> ampgrant.wire.v1.PlanningItem
+	30, // 64: ampgrant.wire.v1.Directory.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
+	31, // 65: ampgrant.wire.v1.Directory.depots:type_name -> ampgrant.wire.v1.DepotEntry
+	11, // 66: ampgrant.wire.v1.Directory.tokens:type_name -> ampgrant.wire.v1.Token
+	32, // 67: ampgrant.wire.v1.Directory.recovery:type_name -> ampgrant.wire.v1.Recovery
+	51, // 68: ampgrant.wire.v1.ControllerEntry.site:type_name -> ampgrant.wire.v1.Site
+	34, // 69: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
+	52, // 70: ampgrant.wire.v1.DepotEntry.outage:type_name -> ampgrant.wire.v1.SiteOutage
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_store_proto_init() }
@@ -3803,9 +3874,9 @@ func file_ampgrant_wire_v1_store_proto_init() {
 		(*Write_Passwords)(nil),
 		(*Write_CloseSiteDepotId)(nil),
 	}
-	file_ampgrant_wire_v1_store_proto_msgTypes[2].OneofWrappers = []any{}
-	file_ampgrant_wire_v1_store_proto_msgTypes[7].OneofWrappers = []any{}
-	file_ampgrant_wire_v1_store_proto_msgTypes[16].OneofWrappers = []any{
+	file_ampgrant_wire_v1_store_proto_msgTypes[3].OneofWrappers = []any{}
+	file_ampgrant_wire_v1_store_proto_msgTypes[8].OneofWrappers = []any{}
+	file_ampgrant_wire_v1_store_proto_msgTypes[17].OneofWrappers = []any{
 		(*Read_RuleId)(nil),
 		(*Read_Rules)(nil),
 		(*Read_Topology)(nil),
@@ -3820,14 +3891,14 @@ func file_ampgrant_wire_v1_store_proto_init() {
 		(*Read_Planning)(nil),
 		(*Read_TagKey)(nil),
 	}
-	file_ampgrant_wire_v1_store_proto_msgTypes[22].OneofWrappers = []any{}
+	file_ampgrant_wire_v1_store_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_store_proto_rawDesc), len(file_ampgrant_wire_v1_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

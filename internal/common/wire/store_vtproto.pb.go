@@ -33,6 +33,7 @@ func (m *Write) CloneVT() *Write {
 	r.Priority = m.Priority
 	r.AllowKeyInUse = m.AllowKeyInUse
 	r.ClientSchema = m.ClientSchema
+	r.SignOn = m.SignOn.CloneVT()
 	if m.Change != nil {
 		r.Change = m.Change.(interface{ CloneVT() isWrite_Change }).CloneVT()
 	}
@@ -206,6 +207,28 @@ func (m *Write_CloseSiteDepotId) CloneVT() isWrite_Change {
 	r := new(Write_CloseSiteDepotId)
 	r.CloseSiteDepotId = m.CloseSiteDepotId
 	return r
+}
+
+func (m *SignOn) CloneVT() *SignOn {
+	if m == nil {
+		return (*SignOn)(nil)
+	}
+	r := new(SignOn)
+	r.IssuedUnixMicros = m.IssuedUnixMicros
+	if rhs := m.GroupFingerprints; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.GroupFingerprints = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *SignOn) CloneMessageVT() proto.Message {
+	return m.CloneVT()
 }
 
 func (m *RuleBatch) CloneVT() *RuleBatch {
@@ -1263,6 +1286,9 @@ func (this *Write) EqualVT(that *Write) bool {
 	if this.ClientSchema != that.ClientSchema {
 		return false
 	}
+	if !this.SignOn.EqualVT(that.SignOn) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1609,6 +1635,34 @@ func (this *Write_Passwords) EqualVT(thatIface isWrite_Change) bool {
 	return true
 }
 
+func (this *SignOn) EqualVT(that *SignOn) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.GroupFingerprints) != len(that.GroupFingerprints) {
+		return false
+	}
+	for i, vx := range this.GroupFingerprints {
+		vy := that.GroupFingerprints[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.IssuedUnixMicros != that.IssuedUnixMicros {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *SignOn) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SignOn)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *RuleBatch) EqualVT(that *RuleBatch) bool {
 	if this == that {
 		return true
@@ -3332,6 +3386,18 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.SignOn != nil {
+		size, err := m.SignOn.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.ClientSchema != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClientSchema))
 		i--
@@ -3692,6 +3758,53 @@ func (m *Write_Passwords) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *SignOn) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *SignOn) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SignOn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IssuedUnixMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IssuedUnixMicros))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.GroupFingerprints) > 0 {
+		for iNdEx := len(m.GroupFingerprints) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.GroupFingerprints[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GroupFingerprints)*8))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *RuleBatch) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -6449,6 +6562,10 @@ func (m *Write) SizeVT() (n int) {
 	if m.ClientSchema != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClientSchema))
 	}
+	if m.SignOn != nil {
+		l = m.SignOn.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6628,6 +6745,22 @@ func (m *Write_Passwords) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *SignOn) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.GroupFingerprints) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.GroupFingerprints)*8)) + len(m.GroupFingerprints)*8
+	}
+	if m.IssuedUnixMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IssuedUnixMicros))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *RuleBatch) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -8602,6 +8735,164 @@ func (m *Write) UnmarshalVT(dAtA []byte) error {
 				m.Change = &Write_Passwords{Passwords: v}
 			}
 			iNdEx = postIndex
+		case 200:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SignOn", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SignOn == nil {
+				m.SignOn = &SignOn{}
+			}
+			if err := m.SignOn.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *SignOn) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: SignOn: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: SignOn: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.GroupFingerprints = append(m.GroupFingerprints, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.GroupFingerprints) == 0 {
+					m.GroupFingerprints = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.GroupFingerprints = append(m.GroupFingerprints, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field GroupFingerprints", wireType)
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IssuedUnixMicros", wireType)
+			}
+			m.IssuedUnixMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IssuedUnixMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
