@@ -259,7 +259,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: Audit entries or cap records wait for the record store, and their queue is {{ $value | humanizePercentage }} full. A full one drops its oldest.
+          summary: Audit entries or cap records wait for the record store, and their queue is {{ $value | humanizePercentage }} full. A full one delays batches, or drops its oldest if the record store is down.
           runbook: docs/runbook.md#the-record-store-is-down-or-behind
 
       - alert: AmpgrantStoreDiskLow

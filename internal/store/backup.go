@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -15,6 +16,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
 	"github.com/veltra-depots/ampgrant/internal/store/archive"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
+	"github.com/veltra-depots/ampgrant/internal/store/recordclient"
 )
 
 const (
@@ -23,6 +25,8 @@ const (
 
 	// maxLogRangeBytes is about a second of the log at the peak load.
 	maxLogRangeBytes = 4 << 20
+	// currentRecordLogTimeout bounds how long the record store delays a read of the control log.
+	currentRecordLogTimeout = 500 * time.Millisecond
 	// ticketSeedField is that of wire.Entry.
 	ticketSeedField = 26
 )
@@ -50,12 +54,15 @@ func (s *server) Backup(request *wire.BackupRequest, stream rpc.Store_BackupServ
 }
 
 func (s *server) exportRecords(ctx context.Context, output io.Writer, manifest *wire.BackupManifest) (err error) {
-	// Each entry has its own number, so it does no harm that the export may be later than this position.
-	position := &wire.LogPosition{}
-	if recordLog := s.records.GetReplica(); recordLog != nil {
-		position = recordLog.CaptureState(func() {})
+	if err := s.records.Synchronize(ctx); err != nil {
+		return err
 	}
-	manifest.Positions = append(manifest.Positions, position)
+	recordLog := s.records.GetReplica()
+	if recordLog == nil {
+		return recordclient.ErrUnavailable
+	}
+	// Each entry has its own number, so it does no harm that the export may be later than this position.
+	manifest.Positions = append(manifest.Positions, recordLog.CaptureState(func() {}))
 	manifest.RecordPosition, err = s.records.Export(ctx, output)
 	return err
 }
@@ -100,15 +107,28 @@ func (s *server) ReadLog(ctx context.Context, request *wire.ReadLogRequest) (*wi
 	for _, entry := range control.Entries {
 		entry.Proposal = removeTicketSeed(entry.Proposal)
 	}
-	recordRange, areRecordsTruncated := &wire.LogRange{AfterIndex: afterIndexes[recordLogIndex]}, false
-	if recordLog := s.records.GetReplica(); recordLog != nil {
-		recordRange, areRecordsTruncated = recordLog.ReadAppliedEntries(recordRange.AfterIndex, maxLogRangeBytes)
-	}
-	batch.Ranges, batch.IsTruncated = []*wire.LogRange{control, recordRange}, isTruncated || areRecordsTruncated
+	batch.Ranges, batch.IsTruncated = []*wire.LogRange{control}, isTruncated
+	s.addRecordRange(ctx, batch, afterIndexes[recordLogIndex])
 	if node.ReserveResponse(ctx, batch.SizeVT()) != nil {
 		return nil, errTooManyQueries
 	}
 	return batch, nil
+}
+
+// addRecordRange completes batch from the local replica of the record store, which may be stopped or behind the archive.
+func (s *server) addRecordRange(ctx context.Context, batch *wire.LogBatch, afterIndex uint64) {
+	// An archiver that is behind in the control log does not wait for the record store.
+	isCurrent := !batch.IsTruncated && s.records.IsCurrent(ctx, currentRecordLogTimeout)
+	logRange, isTruncated, endIndex := &wire.LogRange{AfterIndex: afterIndex}, false, uint64(0)
+	recordLog := s.records.GetReplica()
+	if recordLog != nil {
+		endIndex = recordLog.CaptureState(func() {}).Index
+		if read, isReadTruncated := recordLog.ReadAppliedEntries(afterIndex, maxLogRangeBytes); read.AfterIndex >= afterIndex {
+			logRange, isTruncated = read, isReadTruncated
+		}
+	}
+	batch.Ranges, batch.IsTruncated = append(batch.Ranges, logRange), batch.IsTruncated || isTruncated
+	batch.LacksRecords = !isCurrent || recordLog == nil || logRange.AfterIndex+uint64(len(logRange.Entries)) < endIndex
 }
 
 // removeTicketSeed returns proposal itself, unless it has that secret. A restored cluster draws another.

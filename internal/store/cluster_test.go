@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -47,9 +48,16 @@ type member struct {
 	credentials                           *pki.Credentials
 	// These are added to the machine's wall clock and boot clock.
 	wallErrorMicros, suspendedMicros atomic.Int64
+	// usedBytes lowers the free space that the record store measures.
+	usedBytes atomic.Uint64
+	// sourceIP tells the member's connections from those of other nodes.
+	sourceIP net.IP
 
 	mutex   sync.Mutex
 	backend string
+	// The proxy closes the connections from blockedSource.
+	connections   map[net.Conn]bool
+	blockedSource net.IP
 	// resumed is open while the proxy forwards nothing, as for a paused process.
 	resumed chan struct{}
 }
@@ -83,6 +91,7 @@ func (c *cluster) addMember(name string) *member {
 	added := &member{
 		name: name, dataDirectory: c.t.TempDir(), runtimeDirectory: c.t.TempDir(),
 		proxy: listenOnLoopback(c.t), resumed: make(chan struct{}),
+		sourceIP: net.IPv4(127, 0, 0, byte(2+len(c.members))), connections: map[net.Conn]bool{},
 	}
 	close(added.resumed)
 	c.members[name] = added
@@ -104,8 +113,13 @@ func (c *cluster) addMember(name string) *member {
 func (m *member) forwardConnection(ctx context.Context, client net.Conn) {
 	defer client.Close()
 	m.mutex.Lock()
-	address := m.backend
+	address, isBlocked := m.backend, m.isBlockedLocked(client)
+	m.connections[client] = true
 	m.mutex.Unlock()
+	defer func() { m.mutex.Lock(); delete(m.connections, client); m.mutex.Unlock() }()
+	if isBlocked {
+		return
+	}
 	backend, err := net.Dial("tcp", address)
 	if err != nil {
 		return
@@ -172,7 +186,9 @@ func (c *cluster) configureMember(started *member) store.Config {
 		Node: nodetest.New(c.t, c.authority, pki.RoleStore, started.name), Listener: listenOnLoopback(c.t),
 		DataDirectory: started.dataDirectory, RuntimeDirectory: started.runtimeDirectory, Peers: c.getAddresses(),
 		ControllerTimeout: c.controllerTimeout, ChecksumInterval: c.checksumInterval, ReadClocks: started.readClocks,
+		RecordFileSystem: memberFileSystem{vfs.Default, started},
 	}
+	config.Node.SetSourceIP(started.sourceIP)
 	started.setBackend(config.Listener.Addr().String())
 	started.registry, started.credentials = config.Node.Registry, config.Node.Credentials
 	return config

@@ -2,7 +2,9 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -43,13 +45,35 @@ func encodeBackup(encoded *machine) ([]byte, error) {
 
 // ApplyOutsideLog changes the state of the running member with this registry, as a defect or bad memory would.
 func ApplyOutsideLog(registry *prometheus.Registry, write *wire.Write) error {
-	var registered prometheus.AlreadyRegisteredError
-	if !errors.As(registry.Register(clockCollector{}), &registered) {
-		return errors.New("registry belongs to no running member")
-	}
-	m := registered.ExistingCollector.(clockCollector).machine
+	m := findServer(registry).machine
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	_, err := m.state.Apply(&wire.Entry{FormatVersion: state.FormatVersion, UnixMicros: m.state.GetUnixMicros(), Writes: []*wire.ClientWrite{{Write: write}}})
 	return err
+}
+
+// findServer returns the member with this registry, and waits until that has started.
+func findServer(registry *prometheus.Registry) *server {
+	for {
+		families, _ := registry.Gather()
+		for _, family := range families {
+			var registered prometheus.AlreadyRegisteredError
+			// That gauge is the last one to be registered.
+			if family.GetName() == metricPrefix+"history_queue_fill_ratio" && errors.As(registry.Register(clockCollector{}), &registered) {
+				return registered.ExistingCollector.(clockCollector).server
+			}
+		}
+		time.Sleep(recordPollInterval)
+	}
+}
+
+// GetRecordStatus returns that of the running member with this registry.
+func GetRecordStatus(registry *prometheus.Registry) *wire.RecordMemberStatus {
+	return findServer(registry).records.GetStatus()
+}
+
+// HandOverRecords makes the member transfer its leadership of the record group, as a request for its own removal does.
+func HandOverRecords(ctx context.Context, registry *prometheus.Registry) {
+	s := findServer(registry)
+	_ = s.records.GetReplica().RemoveMember(ctx, s.node.Name)
 }

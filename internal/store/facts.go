@@ -79,6 +79,7 @@ func (s *server) transferFacts(ctx context.Context) {
 // startFactMaintenance starts the leader's part of the transfer.
 func (s *server) startFactMaintenance(term *leaderTerm) {
 	s.goroutines.Go(func() { s.confirmFacts(term) })
+	s.goroutines.Go(func() { s.boundFactQueues(term) })
 	s.goroutines.Go(func() { s.compactFacts(term) })
 }
 
@@ -89,13 +90,17 @@ func (s *server) confirmFacts(term *leaderTerm) {
 		if len(positions) > 0 {
 			_ = term.commitEntry(term.ctx, &wire.Entry{StoredFacts: positions}) // The next entry makes up for a lost one.
 		}
-		pending := readState(s.machine, (*state.State).CopyPendingFacts)
-		positions = nil
-		_ = s.records.ReadCollection(facts.Collection, func(reader kv.Reader) (err error) {
-			positions, err = pending.ListPositions(reader)
-			return err
-		})
+		positions = s.listStoredPositions(readState(s.machine, (*state.State).CopyPendingFacts))
 	}
+}
+
+// listStoredPositions returns nil if the local replica of the record store cannot be read.
+func (s *server) listStoredPositions(pending *facts.Pending) (positions []*wire.FactPosition) {
+	_ = s.records.ReadCollection(facts.Collection, func(reader kv.Reader) (err error) {
+		positions, err = pending.ListPositions(reader)
+		return err
+	})
+	return positions
 }
 
 // compactFacts keeps the stored facts within their budgets until the term ends. It works while the disk is full, too.
@@ -131,13 +136,14 @@ func (s *server) readRecords(ctx context.Context, read *wire.Read) (result *wire
 		result, err = view.ReadWithRecords(records, func() bool { return ctx.Err() != nil })
 		return err
 	}
-	pollUntil(ctx, staleRecordsTimeout, func() bool {
-		// The state has every fact until the first is confirmed, as in a new cluster.
-		if err = s.records.ReadCollection(facts.Collection, readView); errors.Is(err, recordclient.ErrUnavailable) {
-			err = readView(&kv.Memory{})
-		}
-		return !errors.Is(err, facts.ErrStale)
-	})
+	// Most queries need no proof that the replica is current, and some need no replica, as in a new cluster.
+	err = s.records.ReadCollection(facts.Collection, func(records kv.Reader) error { return readView(facts.UnverifiedReader{Reader: records}) })
+	if errors.Is(err, recordclient.ErrUnavailable) {
+		err = readView(facts.UnverifiedReader{Reader: &kv.Memory{}})
+	}
+	if errors.Is(err, facts.ErrStale) && s.records.IsCurrent(ctx, staleRecordsTimeout) {
+		err = s.records.ReadCollection(facts.Collection, readView)
+	}
 	if errors.Is(err, facts.ErrStale) {
 		return nil, errRecordsUnavailable
 	} else if err != nil {
@@ -148,7 +154,7 @@ func (s *server) readRecords(ctx context.Context, read *wire.Read) (result *wire
 
 var (
 	factQueueDescription = prometheus.NewDesc(metricPrefix+"history_queue_fill_ratio",
-		"How full the fullest queue of audit entries or cap records is that wait for the record store. At 1 it drops its oldest.", nil, nil)
+		"How full the fullest queue of audit entries or cap records is that wait for the record store. Above 1, routine batches wait for it, or the oldest are dropped if it is down.", nil, nil)
 	factBytesDescription = prometheus.NewDesc(metricPrefix+"history_bytes",
 		"The size of the audit entries or cap records in the record store, before compression.", []string{"budget"}, nil)
 	factLimitDescription = prometheus.NewDesc(metricPrefix+"history_limit_bytes",

@@ -139,6 +139,8 @@ type laneSet struct {
 	withheldBytes int
 	throttle      throttle
 	gate          linkGate
+	// isHeld marks the lanes that wait for the record store.
+	isHeld [laneCount]bool
 }
 
 func (s *laneSet) isFull(l lane) bool {
@@ -155,7 +157,7 @@ func (s *laneSet) mustWait(submitted *proposal, now time.Time) bool {
 
 func (s *laneSet) isWindowOpen(next *proposal, now time.Time) bool {
 	switch {
-	case len(next.leadingFragments) > 0 || s.gate.isClosed(next) || s.throttle.isClosed(next.lane, now):
+	case len(next.leadingFragments) > 0 || s.gate.isClosed(next) || s.isThrottled(next.lane, now):
 		return false
 	case next.lane == laneControl || next.lane == laneSafety:
 		return true
@@ -169,6 +171,10 @@ func (s *laneSet) isWindowOpen(next *proposal, now time.Time) bool {
 		return false
 	}
 	return s.inLogBytes[laneBulkSafety]+s.inLogBytes[laneBulkUtility]+s.inLogBytes[laneBulkOperator] < windowBytes
+}
+
+func (s *laneSet) isThrottled(l lane, now time.Time) bool {
+	return s.isHeld[l] || s.throttle.isClosed(l, now)
 }
 
 // adjustWindow takes the time for which the state machine has applied the entries that were waiting for it.
@@ -215,7 +221,7 @@ func (s *laneSet) dequeueMerged(l lane) *proposal {
 // takeOverdue dequeues a proposal that the throttle has held for too long, or returns nil.
 func (s *laneSet) takeOverdue(now time.Time) *proposal {
 	for l, queue := range s.queues {
-		if len(queue) > 0 && now.Sub(queue[0].submittedAt) > maxThrottleDelay && s.throttle.isClosed(lane(l), now) {
+		if len(queue) > 0 && now.Sub(queue[0].submittedAt) > maxThrottleDelay && s.isThrottled(lane(l), now) {
 			return s.dequeueProposal(lane(l))
 		}
 	}

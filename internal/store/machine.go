@@ -83,7 +83,7 @@ func (m *machine) Apply(entries [][]byte) error {
 		}
 		entry := proposals[index].entry
 		if m.keepsStoredFacts {
-			entry.StoredFacts = nil
+			entry.StoredFacts, entry.DroppedFacts = nil, nil
 		}
 		if entry.Fragment != nil {
 			if err := m.fragments.assembleEntry(ids[index], proposals[index]); err != nil {

@@ -3,6 +3,8 @@ package store
 import (
 	"context"
 	"errors"
+	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -117,7 +119,10 @@ func (s *server) ListMembers(ctx context.Context, _ *wire.ListMembersRequest) (*
 	if _, err := s.requireCurrentLeader(ctx); err != nil {
 		return nil, err
 	}
-	return &wire.ListMembersResponse{Members: s.listMembers()}, nil
+	// A client that has lost the answer to a removal takes the member's absence for its success.
+	members := append(s.listMembers(), s.listLeavingMembers()...)
+	slices.SortFunc(members, func(a, b *wire.Member) int { return strings.Compare(a.Name, b.Name) })
+	return &wire.ListMembersResponse{Members: members}, nil
 }
 
 func (s *server) AddMember(ctx context.Context, request *wire.AddMemberRequest) (*wire.AddMemberResponse, error) {

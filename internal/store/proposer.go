@@ -126,6 +126,8 @@ func (p *proposer) submitProposal(submitted *proposal, lane lane) (err error) {
 func (p *proposer) proposeLocked(next *proposal) error {
 	now := p.clock.getDate(p.log, next.entry.ClockUpdate)
 	header := &wire.Entry{ClockUpdate: p.clock.start, FormatVersion: max(p.clusterVersion, wire.MinPeerVersion), UnixMicros: now.UnixMicro()}
+	// Many rules may end at once, so their deletion waits for the record store as an operator's batch does.
+	header.DefersExpiry, next.entry.DefersExpiry = p.lanes.isHeld[laneBulkOperator], p.lanes.isHeld[laneBulkOperator]
 	if p.zones.areDue(now) {
 		header.ZoneOffsets = p.zones.getOffsets(now)
 	}

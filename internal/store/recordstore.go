@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
@@ -18,13 +19,24 @@ const (
 	// recordMembersTimeout bounds each wait of a removal for the record group.
 	recordMembersTimeout = 1500 * time.Millisecond
 	recordPollInterval   = 20 * time.Millisecond
+	readinessInterval    = 100 * time.Millisecond
 )
 
 func (s *server) newRecordStore(config Config) *records.Store {
 	return records.New(records.Config{
 		Node: config.Node, Control: recordControl{s}, DataDirectory: config.DataDirectory, RuntimeDirectory: config.RuntimeDirectory,
-		HeartbeatInterval: config.HeartbeatInterval, ElectionTimeout: config.ElectionTimeout, ReadClocks: config.ReadClocks,
+		HeartbeatInterval: config.HeartbeatInterval, ElectionTimeout: config.ElectionTimeout, ReadClocks: config.ReadClocks, FileSystem: config.RecordFileSystem,
 	})
+}
+
+// publishReplicaReadiness tells each of the member's two replicas whether the other is ready, until ctx ends.
+func (s *server) publishReplicaReadiness(ctx context.Context) {
+	for wait.Sleep(ctx, readinessInterval) == nil {
+		s.replica.SetOtherReplicaReady(s.records.IsReady())
+		if recordReplica := s.records.GetReplica(); recordReplica != nil {
+			recordReplica.SetOtherReplicaReady(s.replica.CheckReady() == nil)
+		}
+	}
 }
 
 // recordControl implements records.Control.
@@ -80,15 +92,41 @@ func pollUntil(ctx context.Context, timeout time.Duration, isDone func() bool) b
 	return true
 }
 
-// removeMember keeps the replacement of a member from costing the record group its majority. It waits
-// for that group, since the operator may stop the member as soon as the removal is answered.
-func (s *server) removeMember(ctx context.Context, name string) (err error) {
+// removeMember keeps the replacement of a member from costing the record group its majority. It succeeds only once
+// that group has followed, since the operator may stop the member as soon as the removal is answered.
+func (s *server) removeMember(ctx context.Context, name string) error {
+	if !s.isLeaving(name) {
+		// The probe waits for learners, and others may start meanwhile, so the check follows it too.
+		for _, step := range []func(context.Context, string) error{s.checkRecordRemoval, s.replica.ProbeRemoval, s.checkRecordRemoval, s.replica.RemoveMember} {
+			if err := step(ctx, name); err != nil {
+				return err
+			}
+		}
+	}
+	if !pollUntil(ctx, recordMembersTimeout, func() bool { return !s.isLeaving(name) }) {
+		return fmt.Errorf("member %s still votes in the record store", name)
+	}
+	return nil
+}
+
+func (s *server) checkRecordRemoval(ctx context.Context, name string) (err error) {
 	if !pollUntil(ctx, recordMembersTimeout, func() bool { err = s.records.CheckRemoval(name); return err == nil }) {
 		return fmt.Errorf("%w: %w", replica.ErrInvalidChange, err)
 	}
-	if err := s.replica.RemoveMember(ctx, name); err != nil {
-		return err
-	}
-	pollUntil(ctx, recordMembersTimeout, func() bool { return !s.records.IsVoter(name) })
 	return nil
+}
+
+func (s *server) isLeaving(name string) bool {
+	return slices.ContainsFunc(s.listLeavingMembers(), func(member *wire.Member) bool { return member.Name == name })
+}
+
+// listLeavingMembers returns the running members that the control group has removed, and the record group has not.
+func (s *server) listLeavingMembers() (leaving []*wire.Member) {
+	controlMembers := s.replica.GetStatus().Members
+	for _, voter := range s.records.ListRunningVoters() {
+		if !slices.ContainsFunc(controlMembers, func(member replica.MemberStatus) bool { return member.Name == voter.Name }) {
+			leaving = append(leaving, &wire.Member{Name: voter.Name, Address: voter.Address, State: "removed", Version: voter.Version})
+		}
+	}
+	return leaving
 }

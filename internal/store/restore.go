@@ -61,7 +61,6 @@ func PlanRestore(path string, logDirectories []string) (*RestorePlan, error) {
 		err = plan.loadFile(path, info)
 	}
 	if err == nil {
-		plan.SourceTime = time.UnixMicro(plan.recovered.GetUnixMicros()).UTC()
 		err = plan.loadOldLogs(logDirectories)
 	}
 	if err != nil {
@@ -113,7 +112,13 @@ func (p *RestorePlan) loadArchive(directory string) error {
 	if err != nil {
 		return err
 	}
-	end, err := reader.Replay(controlLogIndex, guardedMachine{replayed}.Apply)
+	end, err := reader.Replay(controlLogIndex, func(proposals [][]byte) error {
+		err := guardedMachine{replayed}.Apply(proposals)
+		if !reader.LacksRecords {
+			p.SourceTime = getStateTime(replayed.state)
+		}
+		return err
+	})
 	if err != nil {
 		return fmt.Errorf("replay archive %s: %w; to do without its log, restore %s", directory, err, reader.BasePath)
 	}
@@ -132,10 +137,15 @@ func (p *RestorePlan) loadBackup(backup *archive.Backup) (*machine, error) {
 		return nil, err
 	}
 	p.recovered, p.BackupRevision, p.clusterID = loaded.state, loaded.state.GetRevision(), backup.Manifest.ClusterId
+	p.SourceTime = getStateTime(loaded.state)
 	if positions := backup.Manifest.Positions; len(positions) > controlLogIndex {
 		p.end = convertPosition(positions[controlLogIndex])
 	}
 	return loaded, nil
+}
+
+func getStateTime(recovered *state.State) time.Time {
+	return time.UnixMicro(recovered.GetUnixMicros()).UTC()
 }
 
 func convertPosition(position *wire.LogPosition) replica.LogEnd {

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
@@ -56,6 +57,8 @@ type Config struct {
 	ChecksumInterval time.Duration
 	// ReadClocks defaults to replica.ReadHostClocks.
 	ReadClocks func() replica.HostClocks
+	// RecordFileSystem holds the record store's database, and defaults to the operating system's.
+	RecordFileSystem vfs.FS
 }
 
 // replicatedLog is the part of replica.Replica that a leaderTerm uses.
@@ -130,6 +133,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return s.computeChecksums(groupCtx) })
 	s.goroutines.Go(func() { s.summarizeLog(groupCtx) })
 	s.goroutines.Go(func() { s.transferFacts(groupCtx) })
+	s.goroutines.Go(func() { s.publishReplicaReadiness(groupCtx) })
 	s.goroutines.Go(func() { s.publishClientCounts(groupCtx) })
 	err = group.Wait()
 	s.goroutines.Wait()

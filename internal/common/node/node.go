@@ -84,7 +84,7 @@ func Start(options Options) (*Node, error) {
 		if ip == nil {
 			return nil, fmt.Errorf("--source-address %q is not an IP address", options.SourceAddress)
 		}
-		n.dialer = net.Dialer{LocalAddr: &net.TCPAddr{IP: ip}, Control: deferPortSelection}
+		n.SetSourceIP(ip)
 	}
 	if options.CredentialsDirectory != "" {
 		if err := n.loadCredentials(options.CredentialsDirectory, options.Role); err != nil {
@@ -129,4 +129,9 @@ func (n *Node) Close() {
 	if n.monitor != nil {
 		n.monitor.stop()
 	}
+}
+
+// SetSourceIP is as Options.SourceAddress. It must precede the first connection.
+func (n *Node) SetSourceIP(ip net.IP) {
+	n.dialer = net.Dialer{LocalAddr: &net.TCPAddr{IP: ip}, Control: deferPortSelection}
 }

@@ -122,7 +122,9 @@ type Entry struct {
 	// From version 5: the facts that the state may forget.
 	StoredFacts []*FactPosition `protobuf:"bytes,130,rep,name=stored_facts,json=storedFacts,proto3" json:"stored_facts,omitempty"`
 	// From version 6: the queued facts up to these positions become a loss, because the record store accepts none.
-	DroppedFacts      []*FactPosition    `protobuf:"bytes,131,rep,name=dropped_facts,json=droppedFacts,proto3" json:"dropped_facts,omitempty"`
+	DroppedFacts []*FactPosition `protobuf:"bytes,131,rep,name=dropped_facts,json=droppedFacts,proto3" json:"dropped_facts,omitempty"`
+	// From version 6: the record store has a backlog, so the entry deletes ended rules only from a tier that is overfull.
+	DefersExpiry      bool               `protobuf:"varint,132,opt,name=defers_expiry,json=defersExpiry,proto3" json:"defers_expiry,omitempty"`
 	RecordGroupChange *RecordGroupChange `protobuf:"bytes,90,opt,name=record_group_change,json=recordGroupChange,proto3" json:"record_group_change,omitempty"`
 	// From version 5: keys with which nodes have connected, and which the state lacks.
 	PutNodeKeys []*NodeKey `protobuf:"bytes,72,rep,name=put_node_keys,json=putNodeKeys,proto3" json:"put_node_keys,omitempty"`
@@ -287,6 +289,13 @@ func (x *Entry) GetDroppedFacts() []*FactPosition {
 		return x.DroppedFacts
 	}
 	return nil
+}
+
+func (x *Entry) GetDefersExpiry() bool {
+	if x != nil {
+		return x.DefersExpiry
+	}
+	return false
 }
 
 func (x *Entry) GetRecordGroupChange() *RecordGroupChange {
@@ -803,7 +812,7 @@ var File_ampgrant_wire_v1_entry_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/entry.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a&ampgrant/wire/v1/migrate_restore.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1bampgrant/wire/v1/site.proto\x1a\x1campgrant/wire/v1/store.proto\"\x9e\v\n" +
+	"\x1campgrant/wire/v1/entry.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a&ampgrant/wire/v1/migrate_restore.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1bampgrant/wire/v1/site.proto\x1a\x1campgrant/wire/v1/store.proto\"\xc4\v\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vunix_micros\x18\x02 \x01(\x03R\n" +
@@ -825,7 +834,8 @@ const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\vticket_seed\x18\x1a \x01(\fR\n" +
 	"ticketSeed\x12B\n" +
 	"\fstored_facts\x18\x82\x01 \x03(\v2\x1e.ampgrant.wire.v1.FactPositionR\vstoredFacts\x12D\n" +
-	"\rdropped_facts\x18\x83\x01 \x03(\v2\x1e.ampgrant.wire.v1.FactPositionR\fdroppedFacts\x12S\n" +
+	"\rdropped_facts\x18\x83\x01 \x03(\v2\x1e.ampgrant.wire.v1.FactPositionR\fdroppedFacts\x12$\n" +
+	"\rdefers_expiry\x18\x84\x01 \x01(\bR\fdefersExpiry\x12S\n" +
 	"\x13record_group_change\x18Z \x01(\v2#.ampgrant.wire.v1.RecordGroupChangeR\x11recordGroupChange\x12=\n" +
 	"\rput_node_keys\x18H \x03(\v2\x19.ampgrant.wire.v1.NodeKeyR\vputNodeKeys\x12<\n" +
 	"\twitnesses\x18I \x03(\v2\x1e.ampgrant.wire.v1.EpochWitnessR\twitnesses\x12@\n" +

@@ -32,6 +32,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.Fragment = m.Fragment.CloneVT()
 	r.CommitStall = m.CommitStall.CloneVT()
 	r.LostRevocations = m.LostRevocations.CloneVT()
+	r.DefersExpiry = m.DefersExpiry
 	r.RecordGroupChange = m.RecordGroupChange.CloneVT()
 	r.ClockUpdate = m.ClockUpdate.CloneVT()
 	r.HasImportedBilling = m.HasImportedBilling
@@ -504,6 +505,9 @@ func (this *Entry) EqualVT(that *Entry) bool {
 			}
 		}
 	}
+	if this.DefersExpiry != that.DefersExpiry {
+		return false
+	}
 	if this.HasImportedBilling != that.HasImportedBilling {
 		return false
 	}
@@ -784,6 +788,18 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x9
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.DefersExpiry {
+		i--
+		if m.DefersExpiry {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.DroppedFacts) > 0 {
 		for iNdEx := len(m.DroppedFacts) - 1; iNdEx >= 0; iNdEx-- {
@@ -1561,6 +1577,9 @@ func (m *Entry) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.DefersExpiry {
+		n += 3
 	}
 	if m.HasImportedBilling {
 		n += 3
@@ -2475,6 +2494,26 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 132:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DefersExpiry", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DefersExpiry = bool(v != 0)
 		case 150:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasImportedBilling", wireType)

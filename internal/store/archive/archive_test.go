@@ -30,6 +30,7 @@ type fakeSource struct {
 	originUnixMicros        int64
 	droppedIndex, lastIndex uint64
 	failsReads, failsBases  bool
+	lacksRecords            bool
 	// duringDownload runs between the snapshot and its transfer.
 	duringDownload func()
 }
@@ -55,7 +56,9 @@ func (s *fakeSource) ReadLog(_ context.Context, cursor client.LogCursor) ([]byte
 	for index := logRange.AfterIndex + 1; index <= end; index++ {
 		logRange.Entries = append(logRange.Entries, &wire.ArchivedEntry{Term: 1, Proposal: fmt.Append(nil, index)})
 	}
-	return (&wire.LogBatch{ClusterId: s.clusterID, OriginUnixMicros: s.originUnixMicros, Ranges: []*wire.LogRange{logRange}, IsTruncated: end < s.lastIndex}).MarshalVT()
+	return (&wire.LogBatch{
+		ClusterId: s.clusterID, OriginUnixMicros: s.originUnixMicros, Ranges: []*wire.LogRange{logRange}, IsTruncated: end < s.lastIndex, LacksRecords: s.lacksRecords,
+	}).MarshalVT()
 }
 
 func (s *fakeSource) DownloadBackup(_ context.Context, output io.Writer) error {
@@ -312,4 +315,31 @@ func TestBackupKeepsTheStateAndTheRecordsApart(t *testing.T) {
 	require.NoError(t, decoded.UnmarshalVT(file.Bytes()[backupHeaderBytes:file.Len()-32]))
 	assert.Equal(t, "first", decoded.Manifest.GetClusterId())
 	assert.NotEmpty(t, decoded.RecordChunks)
+}
+
+func TestLagCountsFromTheLastBatchThatHadAllRecords(t *testing.T) {
+	f := newFixture(t)
+	stop := f.startArchiver()
+	f.commitUntil(105)
+	f.update(func() { f.lacksRecords = true })
+	lackingSince := time.Now()
+	requireLag := func() {
+		elapsed := time.Since(lackingSince)
+		require.GreaterOrEqual(t, f.readMetric("lag_seconds"), elapsed.Seconds())
+	}
+	time.Sleep(20 * time.Millisecond) // A file's time is coarser than the clock.
+	f.commitUntil(110)
+	f.commitUntil(115)
+	requireLag()
+	require.NoError(t, stop())
+	f.startArchiver()
+	f.commitUntil(120)
+	requireLag()
+
+	f.update(func() { f.lacksRecords = false })
+	recoveredAt := time.Now()
+	f.waitUntil(func() bool {
+		elapsed := time.Since(recoveredAt)
+		return f.readMetric("lag_seconds") < elapsed.Seconds()
+	}, "a complete batch")
 }

@@ -136,7 +136,7 @@ func (a *archiver) resume() error {
 	for _, warning := range reader.Warnings {
 		a.Logger.Warn("the archive is damaged; continuing from its last intact entry", "problem", warning)
 	}
-	if len(reader.Warnings) > 0 {
+	if len(reader.Warnings) > 0 || reader.LacksRecords {
 		newest = reader.info
 	}
 	a.metrics.setCompleteTime(newest.ModTime())
@@ -177,7 +177,7 @@ func (a *archiver) copyBatch(ctx context.Context) (hasMore bool, err error) {
 			return false, fmt.Errorf("write to archive %s: %w", a.Directory, err)
 		}
 	}
-	if a.cursor = end; a.isRestorable && !batch.IsTruncated {
+	if a.cursor = end; a.isRestorable && !batch.IsTruncated && !batch.LacksRecords {
 		a.metrics.setCompleteTime(requestedAt)
 	}
 	return batch.IsTruncated, nil

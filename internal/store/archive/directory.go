@@ -58,6 +58,8 @@ type Reader struct {
 	BasePath string
 	// Warnings has the damage that may have cost entries. Replay adds to it.
 	Warnings []string
+	// LacksRecords is that of the latest wire.LogBatch that Replay has reached.
+	LacksRecords bool
 
 	file         *os.File
 	info         os.FileInfo
@@ -117,7 +119,7 @@ func (r *Reader) Replay(logIndex int, apply func(proposals [][]byte) error) (*wi
 			hasLaterEntries = true
 			return nil
 		}
-		hasLaterEntries = false
+		hasLaterEntries, r.LacksRecords = false, batch.LacksRecords
 		var proposals [][]byte
 		logRange := batch.Ranges[logIndex]
 		for _, entry := range logRange.Entries[min(end.Index-logRange.AfterIndex, uint64(len(logRange.Entries))):] {

@@ -64,6 +64,8 @@ type member struct {
 	freeBytes        atomic.Uint64
 	// failsWrites makes the database's files unwritable.
 	failsWrites atomic.Bool
+	// isControlLearner lists the member as one that runs, and catches up with the control state.
+	isControlLearner atomic.Bool
 	// frozenClocks, if set, replaces the machine's.
 	frozenClocks atomic.Pointer[replica.HostClocks]
 }
@@ -100,7 +102,14 @@ func (m *member) GetStatus() replica.Status {
 	defer c.mutex.Unlock()
 	status := replica.Status{Name: m.Name, ClusterID: c.clusterID, Leader: c.controlLeader.Name}
 	for _, other := range c.members {
-		status.Members = append(status.Members, replica.MemberStatus{Name: other.Name, Address: other.Address, Healthy: other.store.Load() != nil})
+		listed := replica.MemberStatus{Name: other.Name, Address: other.Address, State: "unreachable"}
+		if listed.Healthy = other.store.Load() != nil; listed.Healthy {
+			listed.State = "follower"
+		}
+		if other.isControlLearner.Load() {
+			listed.State, listed.Healthy = "learner", false
+		}
+		status.Members = append(status.Members, listed)
 	}
 	return status
 }

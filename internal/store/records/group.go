@@ -117,6 +117,7 @@ func (g *group) buildReplicaConfig(groupPath string) replica.Config {
 		ElectionTimeout:       g.getElectionTimeout(),
 		SnapshotLogBytes:      cmp.Or(g.config.CheckpointLogBytes, defaultCheckpointLogBytes),
 		FollowerRetainedBytes: followerRetainedBytes,
+		FollowsRemovals:       true,
 		Group: &replica.Group{
 			ID:           g.id,
 			Name:         "record store",
@@ -125,6 +126,7 @@ func (g *group) buildReplicaConfig(groupPath string) replica.Config {
 			NewClient: func(connection grpc.ClientConnInterface) raftrpc.RaftClient {
 				return raftrpc.NewRecordRaftClient(connection)
 			},
+			IsDiskFull:      func() bool { return g.disk.checkSpace() != nil },
 			PrepareSnapshot: g.prepareSnapshot,
 		},
 	}

@@ -12,10 +12,13 @@ import (
 
 const memberChangeTimeout = 5 * time.Second
 
-// IsVoter reports whether the named member has a vote in the record group, as far as this member knows.
-func (s *Store) IsVoter(name string) bool {
-	g := s.group.Load()
-	return g != nil && findMember(g.replica.GetStatus(), name).RaftID != 0
+// ListRunningVoters returns the running members that have a vote in the record group, as far as this member knows.
+func (s *Store) ListRunningVoters() []replica.MemberStatus {
+	local := s.GetReplica()
+	if local == nil {
+		return nil
+	}
+	return slices.DeleteFunc(local.GetStatus().Members, func(member replica.MemberStatus) bool { return member.RaftID == 0 || !member.IsReachable() })
 }
 
 // CheckRemoval is for the control leader. It refuses the removal of a running member that the record group
@@ -24,7 +27,7 @@ func (s *Store) CheckRemoval(name string) error {
 	control, own := s.config.Control.GetStatus(), s.getLedStatus()
 	stored, _ := s.config.Control.GetRecordGroup()
 	switch {
-	case !stored.GetIsEstablished() || !isGroupOf(control.ClusterID, stored.Id) || !findMember(control, name).Healthy:
+	case !stored.GetIsEstablished() || !isGroupOf(control.ClusterID, stored.Id) || !findMember(control, name).IsReachable():
 		return nil
 	case name == control.Name:
 		return nil // It hands over to another leader, which checks.
@@ -32,7 +35,7 @@ func (s *Store) CheckRemoval(name string) error {
 		return nil
 	}
 	for _, member := range control.Members {
-		if member.Name != name && member.Healthy && !findMember(own, member.Name).Healthy {
+		if member.Name != name && member.IsReachable() && !findMember(own, member.Name).Healthy {
 			return fmt.Errorf("member %s does not vote in the record store yet; wait until 'ampgrant cluster status' shows that it does", member.Name)
 		}
 	}
@@ -59,14 +62,15 @@ func (g *group) followMembership() {
 		if control.Leader == "" && control.State != "removed" {
 			continue
 		}
-		for _, member := range control.Members {
-			if findAddress(own, member.Name) == "" {
-				g.changeMember(member.Name, func(ctx context.Context) error { return g.replica.AddMember(ctx, member.Name, member.Address) })
-			}
-		}
+		// Removals come first, since that of a running member waits until every new one has its copy.
 		for _, member := range own.Members {
 			if findAddress(control, member.Name) != member.Address {
 				g.changeMember(member.Name, func(ctx context.Context) error { return g.replica.RemoveMember(ctx, member.Name) })
+			}
+		}
+		for _, member := range control.Members {
+			if findAddress(own, member.Name) == "" {
+				g.changeMember(member.Name, func(ctx context.Context) error { return g.replica.AddMember(ctx, member.Name, member.Address) })
 			}
 		}
 	}

@@ -25,7 +25,7 @@ func registerMetrics(registry prometheus.Registerer, s *Store) *metrics {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, getValue)
 	}
 	addGauge("is_ready", "1 while this member votes in the record group, knows its leader and has caught up.",
-		func() float64 { return node.ConvertBool[float64](s.GetStatus().UnavailableReason == "") })
+		func() float64 { return node.ConvertBool[float64](s.IsReady()) })
 	addGauge("is_serving", "1 while this member leads the record store and accepts commands.",
 		func() float64 { return node.ConvertBool[float64](s.group.Load().getServingTerm() != nil) })
 	addGauge("disk_bytes", "Size of the record store's files.", func() float64 { return float64(s.disk.usedBytes.Load()) })

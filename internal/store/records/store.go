@@ -110,9 +110,9 @@ func (s *Store) Register(server grpc.ServiceRegistrar) {
 	raftrpc.RegisterRecordRaftServer(server, raftService{store: s})
 }
 
-// GetReplica returns nil unless the group's replica is open. After a failure it returns another one.
+// GetReplica returns nil unless the replica of an established group is open. After a failure it returns another one.
 func (s *Store) GetReplica() *replica.Replica {
-	if g := s.group.Load(); g != nil {
+	if g := s.group.Load(); g != nil && g.isEstablished.Load() {
 		return g.replica
 	}
 	return nil
@@ -139,6 +139,19 @@ func (s *Store) WatchLeadership() <-chan struct{} {
 
 // GetStatus waits for no disk.
 func (s *Store) GetStatus() *wire.RecordMemberStatus {
+	status := s.getReplicaStatus()
+	if err := s.disk.checkSpace(); err != nil && status.UnavailableReason == "" {
+		status.UnavailableReason = err.Error()
+	}
+	return status
+}
+
+// IsReady reports whether this member votes in an established group, knows its leader and has caught up.
+func (s *Store) IsReady() bool {
+	return s.getReplicaStatus().UnavailableReason == ""
+}
+
+func (s *Store) getReplicaStatus() *wire.RecordMemberStatus {
 	status := &wire.RecordMemberStatus{State: "stopped", UnavailableReason: *s.stopReason.Load(), DiskBytes: s.disk.usedBytes.Load()}
 	g := s.group.Load()
 	if g == nil {
@@ -174,6 +187,14 @@ func (s *Store) ImportBilling(ctx context.Context, chargerID string, imported *w
 func (s *Store) Synchronize(ctx context.Context) error {
 	_, err := s.waitForCurrentMachine(ctx)
 	return err
+}
+
+// IsCurrent reports whether the local replica has got, within timeout, every command that was answered
+// before the call. It does not wait for a replica that is not ready.
+func (s *Store) IsCurrent(ctx context.Context, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return s.IsReady() && s.Synchronize(ctx) == nil
 }
 
 func (s *Store) waitForCurrentMachine(ctx context.Context) (*machine, error) {

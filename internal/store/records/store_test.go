@@ -178,6 +178,20 @@ func TestRecordStoreLeavesTheLastSpaceToTheControlState(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestNoRunningMemberIsRemovedWhileALearnerOfTheControlGroupLacksItsCopy(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	checker, removed, learner := c.members[0].store.Load(), c.members[1], c.members[2]
+	learner.isControlLearner.Store(true)
+	c.waitUntil(func() bool { return checker.CheckRemoval(removed.Name) == nil }, "an accepted removal")
+
+	learner.freeBytes.Store(stopBelowBytes - 1)
+	c.waitUntil(func() bool {
+		status := checker.getLedStatus()
+		return findMember(status, removed.Name).Healthy && !findMember(status, learner.Name).IsReachable() && checker.CheckRemoval(removed.Name) != nil
+	}, "a refused removal")
+}
+
 func TestGroupThatWasNeverEstablishedIsReplaced(t *testing.T) {
 	t.Parallel()
 	c := newStoppedCluster(t, 3)

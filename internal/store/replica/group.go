@@ -21,15 +21,16 @@ type Group struct {
 	Dial         func(address string, server pki.Role) (*node.Client, error)
 	// NewClient calls the service that passes its calls to GetService at the peer.
 	NewClient func(grpc.ClientConnInterface) raftrpc.RaftClient
-	// ReservesSpace keeps the disk space of the next snapshot allocated.
-	ReservesSpace bool
+	// IsDiskFull decides when a leader hands over to a member with room. If it is nil, the replica keeps
+	// the disk space of its next snapshot allocated, and the disk is full without room beside that.
+	IsDiskFull func() bool
 	// PrepareSnapshot, if set, gets the state in each snapshot from a peer before that is stored, on any goroutine. An
 	// error refuses the snapshot. A state machine that keeps its state on disk fetches it here, and must return within 30 s.
 	PrepareSnapshot func(ctx context.Context, sender string, state io.Reader) error
 }
 
 func newControlGroup(localNode *node.Node) *Group {
-	return &Group{Name: "store", MetricPrefix: "ampgrant_store_", Dial: localNode.Dial, NewClient: raftrpc.NewRaftClient, ReservesSpace: true}
+	return &Group{Name: "store", MetricPrefix: "ampgrant_store_", Dial: localNode.Dial, NewClient: raftrpc.NewRaftClient}
 }
 
 // GetService returns the peer service, for a group that cannot use Register because its replica is replaced at run time.

@@ -76,6 +76,12 @@ func (r *Replica) SetClientCounts(counts ClientCounts) {
 	r.update(func() { r.core.SetClientCounts(counts) })
 }
 
+// SetOtherReplicaReady reports the state of the member's replica of the other Raft group. While that
+// stays unready, a leader hands over to a member that has both.
+func (r *Replica) SetOtherReplicaReady(isReady bool) {
+	r.update(func() { r.core.SetOtherReplicaReady(isReady) })
+}
+
 // MarkSuperseded makes Run, and every later Open of the data, fail with ErrSuperseded.
 func (r *Replica) MarkSuperseded(evidence string) {
 	r.update(func() { r.stop(r.directory.MarkSuperseded(evidence)) })
@@ -98,11 +104,16 @@ func (r *Replica) AddMember(ctx context.Context, name, address string) error {
 	return r.changeMembers(ctx, func() error { return r.core.AddMember(name, address) })
 }
 
+// ProbeRemoval is the wait and the checks of RemoveMember, without the removal.
+func (r *Replica) ProbeRemoval(ctx context.Context, name string) error {
+	var probe consensus.RemovalProbe
+	return r.changeMembers(ctx, func() error { return r.core.ProbeRemoval(name, &probe) })
+}
+
 // RemoveMember removes a member. Only the leader accepts it; asked to remove
 // itself, it transfers leadership and returns ErrNotLeader, so retry at the new leader.
 func (r *Replica) RemoveMember(ctx context.Context, name string) error {
-	var probe consensus.RemovalProbe
-	if err := r.changeMembers(ctx, func() error { return r.core.ProbeRemoval(name, &probe) }); err != nil {
+	if err := r.ProbeRemoval(ctx, name); err != nil {
 		return err
 	}
 	wasMember := false

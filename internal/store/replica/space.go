@@ -7,13 +7,16 @@ import (
 )
 
 const (
+	// FullDiskGrowthBytes is by how much the state may grow while the disk is full.
+	FullDiskGrowthBytes = 32 << 20
+
 	spaceCheckInterval = 100 * time.Millisecond
 	// snapshotRetryDelay follows a snapshot that did not fit on the disk.
 	snapshotRetryDelay = time.Second
 )
 
-// LacksSpace reports whether the members with room on their disks are no majority. The log still
-// takes proposals, in its preallocated segments, but the state should not grow.
+// LacksSpace reports whether a disk is full, and the running members with room are no majority. The log
+// still takes proposals, in its preallocated segments, but the state may grow by only FullDiskGrowthBytes.
 func (r *Replica) LacksSpace() bool {
 	return r.lacksSpace.Load()
 }
@@ -22,10 +25,7 @@ func (r *Replica) LacksSpace() bool {
 func (r *Replica) runSpaceChecks() error {
 	wasFull, hasWarned := false, false
 	for wait.Sleep(r.lifetime, spaceCheckInterval) == nil {
-		if !r.config.Group.ReservesSpace {
-			continue
-		}
-		isFull, err := r.directory.MaintainReserve()
+		isFull, err := r.checkDisk()
 		if err != nil && !hasWarned {
 			hasWarned = true
 			r.config.Node.Logger.Warn("cannot reserve space for the next snapshot", "error", err)
@@ -40,6 +40,13 @@ func (r *Replica) runSpaceChecks() error {
 		})
 	}
 	return nil
+}
+
+func (r *Replica) checkDisk() (isFull bool, err error) {
+	if r.config.Group.IsDiskFull != nil {
+		return r.config.Group.IsDiskFull(), nil
+	}
+	return r.directory.MaintainReserve(FullDiskGrowthBytes)
 }
 
 // abandonSnapshot follows a snapshot that did not fit. Nothing durable depends on it, so the node goes on with its log.

@@ -52,6 +52,9 @@ func (c *Client) ListMembers(ctx context.Context) ([]*wire.Member, error) {
 		answer := statuses[member.Address]
 		member.Reachable, member.UnavailableReason = answer != nil, answer.GetUnavailableReason()
 		member.Records = answer.GetRecords()
+		if answer == nil && member.State == "removed" {
+			member.UnavailableReason = "its removal waits for the record store; keep it running until then"
+		}
 		if answer != nil && answer.Name != member.Name {
 			member.Reachable, member.UnavailableReason = false, fmt.Sprintf("%s answers at its address %s", answer.Name, member.Address)
 		}

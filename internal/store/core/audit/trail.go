@@ -114,7 +114,7 @@ func (t *Trail) Append(formatVersion uint32, tier string, entry *wire.AuditEntry
 	if t.buffer = data; formatVersion < queueVersion {
 		t.appendLegacy(formatVersion, tier, entry.Number, data)
 	} else {
-		t.GetQueue(tier).Append(entry.Number, data)
+		t.GetQueue(tier).Append(formatVersion, entry.Number, data)
 	}
 }
 
@@ -132,10 +132,10 @@ func (t *Trail) NewSegment(skippedCount int) *Trail {
 }
 
 // AppendSegments takes segments without a gap between them, in order.
-func (t *Trail) AppendSegments(segments []*Trail) {
+func (t *Trail) AppendSegments(formatVersion uint32, segments []*Trail) {
 	for _, segment := range segments {
 		for index := range t.Queues {
-			t.Queues[index].AppendQueue(&segment.Queues[index])
+			t.Queues[index].AppendQueue(formatVersion, &segment.Queues[index])
 		}
 		t.LatestNumber = segment.LatestNumber
 	}

@@ -109,7 +109,7 @@ func (r Recorder) appendRecord(record *wire.CapRecord) {
 	}
 	r.latestNumber++
 	record.Number, record.Era = r.latestNumber, r.era
-	r.queues[findStream(record.Class, record.IsSafety)].Append(record.Number, facts.AppendMessage(nil, record))
+	r.queues[findStream(record.Class, record.IsSafety)].Append(r.FormatVersion, record.Number, facts.AppendMessage(nil, record))
 }
 
 // SkipLostNumbers numbers later records from above number, and voids those in between.

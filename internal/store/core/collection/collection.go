@@ -37,6 +37,19 @@ func Validate(batch *wire.RecordBatch) error {
 	return nil
 }
 
+// AddsData reports whether batch may put a new key and deletes no range. So a compaction does not, although it moves a cursor.
+func AddsData(batch *wire.RecordBatch) (addsKey bool) {
+	for _, mutation := range batch.Mutations {
+		if len(mutation.EndKey) > 0 {
+			return false
+		}
+		addsKey = addsKey || len(mutation.Value) > 0 && !slices.ContainsFunc(batch.Conditions, func(condition *wire.RecordCondition) bool {
+			return len(condition.Value) > 0 && bytes.Equal(condition.Key, mutation.Key)
+		})
+	}
+	return addsKey
+}
+
 // Apply applies a valid batch, unless one of its conditions fails.
 func Apply(store kv.Writer, batch *wire.RecordBatch) (isApplied bool, err error) {
 	prefix := buildPrefix(batch.Collection)

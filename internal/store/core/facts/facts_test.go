@@ -15,6 +15,8 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/core/collection"
 	"github.com/veltra-depots/ampgrant/internal/store/core/facts"
 	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
+	"github.com/veltra-depots/ampgrant/internal/store/core/recordstate"
 )
 
 // buildData returns a fact whose date is its number.
@@ -71,10 +73,17 @@ func TestEachFactIsReadOnceOrIsInALoss(t *testing.T) {
 			"append": func(t *rapid.T) {
 				for range rapid.IntRange(1, 12).Draw(t, "count") {
 					latestNumber += rapid.Uint64Range(1, 3).Draw(t, "step")
-					queue.Append(latestNumber, buildData(latestNumber, rapid.SampledFrom([]int{10, 100 << 10}).Draw(t, "sizeBytes")))
+					queue.Append(migrate.Version5, latestNumber, buildData(latestNumber, rapid.SampledFrom([]int{10, 100 << 10}).Draw(t, "sizeBytes")))
 					appended = append(appended, latestNumber)
 				}
 				require.LessOrEqual(t, queue.GetSizeBytes(), stream.QueueBytes)
+				queues = append(queues, queue)
+			},
+			"drop": func(t *rapid.T) {
+				if isUnbounded {
+					t.Skip()
+				}
+				queue.Drop(rapid.Uint64Range(0, latestNumber).Draw(t, "number"))
 				queues = append(queues, queue)
 			},
 			"build": func(t *rapid.T) {
@@ -109,7 +118,7 @@ func TestEachFactIsReadOnceOrIsInALoss(t *testing.T) {
 				require.NoError(t, err)
 				numbers, losses := listNumbers(t, log, facts.Selection{}), log.ListLosses()
 				require.False(t, isUnbounded && len(losses) > 0, "%v", losses)
-				require.Equal(t, numbers, slices.DeleteFunc(append([]uint64(nil), appended...), func(number uint64) bool {
+				require.Equal(t, append([]uint64{}, numbers...), slices.DeleteFunc(append([]uint64{}, appended...), func(number uint64) bool {
 					return slices.ContainsFunc(losses, func(loss *wire.FactLoss) bool {
 						return loss.AfterNumber < number && number <= loss.ThroughNumber && loss.Start <= int64(number) && int64(number) <= loss.End
 					})
@@ -125,7 +134,7 @@ func TestEachFactIsReadOnceOrIsInALoss(t *testing.T) {
 
 func appendFacts(queue *facts.Queue, first, last uint64, sizeBytes int) {
 	for number := first; number <= last; number++ {
-		queue.Append(number, buildData(number, sizeBytes))
+		queue.Append(migrate.Version5, number, buildData(number, sizeBytes))
 	}
 }
 
@@ -193,4 +202,48 @@ func TestStreamUsesWhatOthersLeaveAndTheFirstGivesItUp(t *testing.T) {
 	assert.Equal(t, []int{6, 2}, countFacts())
 	appendFacts(&last, 13, 20, factBytes)
 	assert.Equal(t, []int{4, 4}, countFacts(), "each keeps its reserve")
+}
+
+func TestOnlyACurrentReplicaShowsThatDroppedFactsAreLost(t *testing.T) {
+	queue, store := facts.NewQueue(newStream(1, 100, 1<<20)), &kv.Memory{}
+	appendFacts(&queue, 1, 10, 10)
+	_, err := newPending(queue).Flush(store)
+	require.NoError(t, err)
+	appendFacts(&queue, 11, 15, 10)
+
+	stale := facts.UnverifiedReader{Reader: &kv.Memory{}}
+	_, err = facts.OpenLog(&queue, stale, 4)
+	require.ErrorIs(t, err, facts.ErrStale)
+	_, err = facts.OpenLog(&queue, stale, 5)
+	require.NoError(t, err, "the queue has all later facts")
+	log, err := facts.OpenLog(&queue, facts.UnverifiedReader{Reader: newReader(store)}, 0)
+	require.NoError(t, err)
+	assert.Empty(t, log.ListLosses())
+
+	appendFacts(&queue, 16, 25, 10)
+	_, err = facts.OpenLog(&queue, facts.UnverifiedReader{Reader: newReader(store)}, 0)
+	require.ErrorIs(t, err, facts.ErrStale)
+	log, err = facts.OpenLog(&queue, newReader(store), 0)
+	require.NoError(t, err)
+	assert.Len(t, log.ListLosses(), 1)
+}
+
+func TestOnlyAppendsAreRefusedOnALowDisk(t *testing.T) {
+	stream := newStream(1, 1<<30, 1<<20)
+	stream.Merge = func(_ kv.Reader, stored []facts.Fact) ([]facts.Fact, error) { return stored, nil }
+	queue, store := facts.NewQueue(stream), &kv.Memory{}
+	appendFacts(&queue, 1, 50, 100<<10)
+	pending := newPending(queue)
+	for index, buildBatch := range []func(kv.Reader) (*wire.RecordBatch, error){pending.BuildAppendBatch, pending.BuildCompactionBatch} {
+		for batchCount := 0; ; batchCount++ {
+			batch, err := buildBatch(newReader(store))
+			if require.NoError(t, err); batch == nil {
+				require.Greater(t, batchCount, 1)
+				break
+			}
+			require.Equal(t, index == 0, recordstate.AddsData(&wire.RecordCommand{Kind: &wire.RecordCommand_Batch{Batch: batch}}))
+			_, err = collection.Apply(store, batch)
+			require.NoError(t, err)
+		}
+	}
 }

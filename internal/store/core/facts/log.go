@@ -15,6 +15,9 @@ import (
 // ErrStale means that the reader of the record store lacks facts that the queue no longer has.
 var ErrStale = errors.New("this replica of the record store has not caught up")
 
+// UnverifiedReader is a replica that may be behind the record store, so a fact that it lacks may have been stored.
+type UnverifiedReader struct{ kv.Reader }
+
 // Log reads the stored and the queued facts of a stream.
 type Log struct {
 	queue  *Queue
@@ -28,6 +31,9 @@ func OpenLog(queue *Queue, records kv.Reader, afterNumber uint64) (*Log, error) 
 	stored, err := openStoredStream(records, queue.stream.ID)
 	if err != nil {
 		return nil, err
+	}
+	if _, isUnverified := records.(UnverifiedReader); isUnverified && max(stored.cursor.ThroughNumber, afterNumber) < queue.overflow.GetThroughNumber() {
+		return nil, ErrStale
 	}
 	if stored.cursor.ThroughNumber < queue.confirmedNumber {
 		if afterNumber < queue.confirmedNumber {

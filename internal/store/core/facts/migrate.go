@@ -2,6 +2,9 @@ package facts
 
 import "github.com/veltra-depots/ampgrant/internal/common/wire"
 
+// headroomVersion ends migrate.FactsDroppedAtOnce. That package imports this one.
+const headroomVersion = 6
+
 // Before format version 5 the control state kept all records, in logs that dropped a chunk at a time.
 // An old entry must drop the same records when it is replayed, or the members' states would differ.
 const (

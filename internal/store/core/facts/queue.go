@@ -7,8 +7,13 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
-// arenaBytes is the size of the allocations that hold the facts' data.
-const arenaBytes = 16 << 10
+const (
+	// arenaBytes is the size of the allocations that hold the facts' data.
+	arenaBytes = 16 << 10
+	// HeadroomBytes bounds the memory of a queue that safety writes fill faster than the record store empties it.
+	// It is four times the output of the largest batch.
+	HeadroomBytes = 1 << 30
+)
 
 // Queue has the facts of a stream that the record store has not confirmed. Nothing
 // is overwritten, so a copy of the struct stays readable while the original changes.
@@ -46,17 +51,17 @@ func (q *Queue) GetSizeBytes() int {
 	return q.sizeBytes
 }
 
-// Append copies data, and drops the oldest facts above the stream's QueueBytes.
-func (q *Queue) Append(number uint64, data []byte) {
+// Append copies data. It drops the oldest facts only if the queue exceeds the stream's QueueBytes by HeadroomBytes.
+func (q *Queue) Append(formatVersion uint32, number uint64, data []byte) {
 	q.Load(number, data)
-	q.dropOverflow()
+	q.dropOverflow(formatVersion)
 }
 
 // AppendQueue is Append for each fact of later, but shares their data.
-func (q *Queue) AppendQueue(later *Queue) {
+func (q *Queue) AppendQueue(formatVersion uint32, later *Queue) {
 	q.reserveFacts(len(later.facts))
 	q.facts, q.sizeBytes = append(q.facts, later.facts...), q.sizeBytes+later.sizeBytes
-	q.dropOverflow()
+	q.dropOverflow(formatVersion)
 }
 
 // reserveFacts doubles the list, which append would grow by a quarter and so copy five times.
@@ -66,16 +71,40 @@ func (q *Queue) reserveFacts(count int) {
 	}
 }
 
-func (q *Queue) dropOverflow() {
-	if q.sizeBytes <= q.stream.QueueBytes {
+func (q *Queue) dropOverflow(formatVersion uint32) {
+	limitBytes := q.stream.QueueBytes
+	if q.sizeBytes <= limitBytes {
 		return
 	}
-	loss := &wire.FactLoss{AfterNumber: q.facts[0].Number - 1, Start: math.MaxInt64, End: math.MinInt64}
-	for q.sizeBytes > q.stream.QueueBytes {
-		summary := q.stream.Summarize(q.facts[0].Data)
-		loss.ThroughNumber, loss.Start, loss.End = q.facts[0].Number, min(loss.Start, summary.Start), max(loss.End, summary.End)
-		q.removeOldest(1)
+	if formatVersion >= headroomVersion {
+		limitBytes += HeadroomBytes
 	}
+	q.dropOldest(q.countOverflow(limitBytes, len(q.facts)))
+}
+
+// countOverflow returns how many of the oldest facts exceed limitBytes, up to maxCount.
+func (q *Queue) countOverflow(limitBytes, maxCount int) (count int) {
+	for sizeBytes := q.sizeBytes; sizeBytes > limitBytes && count < maxCount; count++ {
+		sizeBytes -= len(q.facts[count].Data)
+	}
+	return count
+}
+
+// Drop turns the queued facts up to and including number into a loss.
+func (q *Queue) Drop(number uint64) {
+	q.dropOldest(q.countThrough(number))
+}
+
+func (q *Queue) dropOldest(count int) {
+	if count == 0 {
+		return
+	}
+	loss := &wire.FactLoss{AfterNumber: q.facts[0].Number - 1, ThroughNumber: q.facts[count-1].Number, Start: math.MaxInt64, End: math.MinInt64}
+	for _, fact := range q.facts[:count] {
+		summary := q.stream.Summarize(fact.Data)
+		loss.Start, loss.End = min(loss.Start, summary.Start), max(loss.End, summary.End)
+	}
+	q.removeOldest(count)
 	q.overflow = joinLosses(q.overflow, loss)
 }
 

@@ -27,7 +27,7 @@ type Summary struct {
 type Stream struct {
 	// ID is part of the stored keys.
 	ID byte
-	// QueueBytes bounds the stream's Queue.
+	// QueueBytes is the size to which a Supervisor bounds the stream's Queue.
 	QueueBytes int
 	// ReservedBytes is the part of its Budget that no other stream can take.
 	ReservedBytes uint64

@@ -55,10 +55,8 @@ func Validate(command *wire.RecordCommand) error {
 
 // AddsData reports whether command should be refused while the disk is nearly full.
 func AddsData(command *wire.RecordCommand) bool {
-	for _, mutation := range command.GetBatch().GetMutations() {
-		if len(mutation.Value) > 0 {
-			return true
-		}
+	if batch := command.GetBatch(); batch != nil {
+		return collection.AddsData(batch)
 	}
 	return command.GetBilling().GetAppendMessage() != nil || command.GetBilling().GetImportMessages() != nil || command.IsOwnerReport()
 }

@@ -60,6 +60,11 @@ func TestFloodDuringAnOutageOfTheRecordStoreDropsOnlyItsOwnTierAndLeavesAGap(t *
 		h.requireSaved(newNumberedBatch("operator", "flood", 1000, verbose))
 	}
 
+	// The leader sees that the record store stores nothing.
+	var supervisor facts.Supervisor
+	supervisor.Decide(h.state.CopyPendingFacts(), nil, false, 0)
+	h.applyEntry(&wire.Entry{DroppedFacts: supervisor.Decide(h.state.CopyPendingFacts(), nil, false, facts.StallTimeout).Dropped})
+
 	queued, queuedGaps := h.exportAudit()
 	h.state = restoreCopy(t, h.state.TakeSnapshot())
 	h.storeFacts()
@@ -83,6 +88,26 @@ func TestFloodDuringAnOutageOfTheRecordStoreDropsOnlyItsOwnTierAndLeavesAGap(t *
 	require.Len(t, safety.AuditEntries, 2)
 	assert.Equal(t, []string{"operator", "safety"}, []string{safety.AuditEntries[0].Rule.Tier, safety.AuditEntries[0].PreviousRule.Tier})
 	assert.Equal(t, wire.Refusal_CODE_CONFLICT, h.readStoredAudit("viewer", &wire.AuditFilter{AfterNumber: new(uint64(1 << 40))}).Refusal.GetCode())
+}
+
+func TestBatchThatExceedsItsQueuesLosesNoRecord(t *testing.T) {
+	const ruleCount = 35_000
+	h := newFleetHarness(t)
+	for range 2 {
+		h.storeFacts()
+		h.now = h.now.Add(time.Second)
+		h.requireSaved(newNumberedBatch("utility", "cap", ruleCount, newVerboseRule("utility", southScope)))
+	}
+
+	h.storeFacts()
+	numbers, gaps := h.exportAudit()
+	assert.Empty(t, gaps)
+	assert.Greater(t, len(numbers), 2*ruleCount)
+	for _, queue := range h.state.CopyPendingFacts().Queues {
+		log, err := facts.OpenLog(&queue, h.storeFacts(), 0)
+		require.NoError(t, err)
+		assert.Empty(t, log.ListLosses(), "stream %d", queue.GetStream().ID)
+	}
 }
 
 func TestLimitedTokenSeesAuditEntriesByTheLabelsAndNamesOfTheirTime(t *testing.T) {

@@ -85,7 +85,7 @@ func (s *State) recordLargeBatchAudit(tokenID string, edits []rulebook.Edit) {
 		s.recordBatchAudit(s.history.getTrail(), tokenID, edits)
 		return
 	}
-	s.history.getTrail().AppendSegments(rulebook.MapRanges(len(edits), func(start, end int) *audit.Trail {
+	s.history.getTrail().AppendSegments(s.fleet.ClusterVersion, rulebook.MapRanges(len(edits), func(start, end int) *audit.Trail {
 		segment := s.history.getTrail().NewSegment(start)
 		s.recordBatchAudit(segment, tokenID, edits[start:end])
 		return segment

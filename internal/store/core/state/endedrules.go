@@ -41,12 +41,13 @@ func (j *clockJumps) recordStep(previousMicros, unixMicros int64) {
 	}
 }
 
-func (s *State) deleteEndedRules() {
-	if s.findExcessEndedRule() != "" {
+// deleteEndedRules takes the defers_expiry of the entry.
+func (s *State) deleteEndedRules(isDeferred bool) {
+	if s.findExcessEndedRule(isDeferred) != "" {
 		s.revision++
 	}
 	for count := 0; count < maxExpiryCount || s.isReplaying(migrate.SharedRuleLimits); count++ {
-		id := s.findExcessEndedRule()
+		id := s.findExcessEndedRule(isDeferred)
 		if id == "" {
 			return
 		}
@@ -59,7 +60,7 @@ func (s *State) deleteEndedRules() {
 
 // findExcessEndedRule returns the id of the next ended rule to delete, or "". In Version1 all
 // tiers share one limit.
-func (s *State) findExcessEndedRule() (oldestID string) {
+func (s *State) findExcessEndedRule(isDeferred bool) (oldestID string) {
 	oldestMicros, counts := rulebook.Never, s.rules.Set.GetEndedCounts()
 	for tierIndex, count := range counts {
 		if s.isReplaying(migrate.SharedRuleLimits) {
@@ -70,7 +71,7 @@ func (s *State) findExcessEndedRule() (oldestID string) {
 		}
 		id, endMicros := s.rules.Set.FindOldestEnded(tierIndex)
 		hasEndedWithoutJumps := endMicros <= s.rules.Clock.UnixMicros-s.clockJumps.sumMicros
-		if id != "" && (hasEndedWithoutJumps || s.isTierOverfull(tierIndex)) && (endMicros < oldestMicros || endMicros == oldestMicros && id < oldestID) {
+		if id != "" && (hasEndedWithoutJumps && !isDeferred || s.isTierOverfull(tierIndex)) && (endMicros < oldestMicros || endMicros == oldestMicros && id < oldestID) {
 			oldestID, oldestMicros = id, endMicros
 		}
 	}

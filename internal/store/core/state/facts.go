@@ -63,6 +63,14 @@ func (s *State) ConfirmFacts(positions []*wire.FactPosition) {
 	}
 }
 
+func (s *State) dropFacts(positions []*wire.FactPosition) {
+	for _, position := range positions {
+		if queue := s.findFactQueue(position.Stream); queue != nil {
+			queue.Drop(position.Number)
+		}
+	}
+}
+
 // skipLostFactNumbers numbers later facts from above number, since the record store may have those of entries that a restore has lost.
 func (s *State) skipLostFactNumbers(number uint64) {
 	s.history.getTrail().LatestNumber = max(s.history.getTrail().LatestNumber, number)

@@ -52,6 +52,16 @@ func TestManyEndedRulesAreDeletedOverSeveralEntries(t *testing.T) {
 	assert.Equal(t, state.MaxEndedRuleCount, h.state.GetCounts().RuleCount)
 }
 
+func TestEndedRulesWaitForABacklogOfTheRecordStore(t *testing.T) {
+	h := newFleetHarness(t)
+	h.requireSaved(newNumberedBatch("operator", "cap", state.MaxEndedRuleCount+10, h.newEndingRule("operator", northScope, time.Second)))
+	h.now = h.now.Add(time.Second)
+	h.applyEntry(&wire.Entry{DefersExpiry: true})
+	assert.Equal(t, state.MaxEndedRuleCount+10, h.state.GetCounts().RuleCount)
+	h.applyDueEntries()
+	assert.Equal(t, state.MaxEndedRuleCount, h.state.GetCounts().RuleCount)
+}
+
 func (h *harness) applyDueEntries() {
 	for h.state.IsScheduleDue(h.now.UnixMicro()) {
 		h.applyEntry(&wire.Entry{})

@@ -65,7 +65,7 @@ func (s *State) recordScheduledChange(depot *fleet.Depot) *wire.DepotUpdate {
 // The leader then proposes one, even if it is empty. It also proposes one whenever
 // a UTC offset may have changed. IsScheduleDue is read-only.
 func (s *State) IsScheduleDue(unixMicros int64) bool {
-	return s.rules.FindNextBoundary() <= unixMicros || s.findExcessEndedRule() != "" || s.totals.Table.IsDivisionDue(unixMicros) || s.isRepeatDue(unixMicros)
+	return s.rules.FindNextBoundary() <= unixMicros || s.findExcessEndedRule(false) != "" || s.totals.Table.IsDivisionDue(unixMicros) || s.isRepeatDue(unixMicros)
 }
 
 // GetUnixMicros returns the time by which schedules are judged. It is read-only.

@@ -132,6 +132,7 @@ func (s *State) applyEntry(entry *wire.Entry) (*Effects, error) {
 		s.getCapRecorder().RecordCommitStall(entry.CommitStall)
 	}
 	s.ConfirmFacts(entry.StoredFacts)
+	s.dropFacts(entry.DroppedFacts)
 	s.recordRecoveryUse(entry)
 	s.applyDivergence(entry.DivergedMemberNames)
 	previousRevision := s.revision
@@ -159,7 +160,7 @@ func (s *State) applyEntry(entry *wire.Entry) (*Effects, error) {
 		s.applyDepotWork(entry.DepotWork)
 	}
 	s.updateExpectedNodes(entry.PutNodes, entry.ForgottenNodeNames)
-	s.deleteEndedRules()
+	s.deleteEndedRules(entry.DefersExpiry)
 	s.repeatReadings()
 	s.expireDepartures()
 	s.releaseHolds(previousRevision)

@@ -82,7 +82,7 @@ func (n *Node) tickElection() {
 		return
 	}
 	e.isTransferring, e.transfereeID, e.unblockedTime = false, raft.None, n.now
-	n.clients.adequateTime, n.clients.startTime = n.now, n.now
+	n.clients.adequateTime, n.clients.startTime, n.otherReplica.adequateTime = n.now, n.now, n.now
 	if n.leaderID != raft.None && n.now-e.leaderContactTime >= e.leaderTimeout {
 		n.forgetLeader()
 	}
@@ -120,7 +120,7 @@ func (n *Node) tickLeader() {
 	}
 	if successor != nil && (e.isDraining || getWriteLatency(successor)*slowDiskRatio < latency) {
 		n.transferLeadership(successor)
-	} else if !n.transferIfUnapplied() && !n.transferIfDegraded() {
+	} else if !n.transferIfUnapplied() && !n.transferIfDegraded() && !n.transferIfOtherReplicaLacks() {
 		n.transferIfCutOff()
 	}
 }

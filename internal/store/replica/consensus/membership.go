@@ -121,8 +121,9 @@ func (n *Node) checkRemoval(name string, remaining []*replicapb.Member) error {
 	if findMember(n.applier.configuration, name).GetVoterId() == raft.None {
 		return nil
 	}
+	isGone := n.config.FollowsRemovals && name != n.config.Name && n.getRecentPeerStatus(name) == nil
 	for _, member := range remaining {
-		if member.GetVoterId() != raft.None {
+		if member.GetVoterId() != raft.None || isGone {
 			continue
 		}
 		if n.getRecentPeerStatus(member.GetName()) != nil {

@@ -55,6 +55,28 @@ func TestRemovalNeedsAMajorityThatStoresEntries(t *testing.T) {
 	assert.NoError(t, probeRemoval(stalled.name))
 }
 
+func TestFollowedRemovalOfAStoppedMemberWaitsForNoNewMember(t *testing.T) {
+	s := &scenario{cluster: newCluster(1, 3, 1), t: t}
+	added := s.machines[3]
+	s.kill(added)
+	s.write()
+	s.leader = s.findLeader()
+	s.followers = s.getOthers(s.leader, added)
+	leader := s.leader.process
+	changeMembers := func(change func() error) (err error) {
+		s.waitUntil("the change ends", func() bool { err = change(); return !errors.Is(err, ErrChangePending) })
+		return err
+	}
+	s.kill(s.followers[0])
+	s.runFor(4 * electionTimeout)
+	require.NoError(t, changeMembers(func() error { return leader.AddMember(added.name, added.name+":2") }))
+	require.ErrorIs(t, changeMembers(func() error { return leader.RemoveMember(s.followers[0].name) }), ErrInvalidChange)
+
+	leader.config.FollowsRemovals = true
+	require.ErrorIs(t, changeMembers(func() error { return leader.RemoveMember(s.followers[1].name) }), ErrInvalidChange)
+	assert.NoError(t, changeMembers(func() error { return leader.RemoveMember(s.followers[0].name) }))
+}
+
 func TestFormerMachineOfAMemberChangesNoMembership(t *testing.T) {
 	s := newScenario(t, 3)
 	leader := s.leader.process

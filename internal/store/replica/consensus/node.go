@@ -48,6 +48,8 @@ type Config struct {
 	ComparesStates bool
 	// CollectsEntries is set if nothing waits for a follower's state machine. See AreTasksDue.
 	CollectsEntries bool
+	// FollowsRemovals is set if another group has decided each removal. That of a silent member then waits for no new member's vote.
+	FollowsRemovals bool
 	// Random is the only source of randomness. It must be seeded differently for
 	// each process, because it draws Raft IDs.
 	Random *rand.Rand
@@ -89,8 +91,9 @@ type Node struct {
 	leaderID uint64
 	outbox   []Message
 
-	starvation starvationState
-	isDiskFull bool
+	starvation   starvationState
+	isDiskFull   bool
+	otherReplica otherReplicaState
 
 	peers     peerTable
 	recovery  recoveryState

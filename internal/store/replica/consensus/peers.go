@@ -168,6 +168,7 @@ func (n *Node) buildPeerStatus() *replicapb.PeerStatus {
 		IsDraining:         n.election.isDraining,
 		StallPercent:       n.getStallPercent(),
 		IsDiskFull:         n.isDiskFull,
+		LacksOtherReplica:  n.otherReplica.isLacking,
 		Version:            n.config.Version,
 		StateChecksum:      n.checksums.latest,
 		EffectHash:         n.checksums.effects,

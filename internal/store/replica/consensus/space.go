@@ -7,19 +7,24 @@ func (n *Node) SetDiskFull(isFull bool) {
 	n.isDiskFull = isFull
 }
 
-// LacksSpace reports whether so many voters have full disks that the others are no majority.
+// LacksSpace reports whether a voter's disk is full, and the running voters with room are no majority.
 func (n *Node) LacksSpace() bool {
-	voterCount, fullCount := 0, 0
+	voterCount, roomCount, isAnyDiskFull := 0, 0, false
 	for _, member := range n.applier.configuration.GetMembers() {
 		if member.GetVoterId() == raft.None {
 			continue
 		}
-		voterCount++
-		if member.GetName() == n.config.Name && n.isDiskFull || n.getRecentPeerStatus(member.GetName()).GetIsDiskFull() {
-			fullCount++
+		peerStatus := n.getRecentPeerStatus(member.GetName())
+		isRunning, isFull := isLiveVoter(member, peerStatus), peerStatus.GetIsDiskFull()
+		if member.GetName() == n.config.Name {
+			isRunning, isFull = true, n.isDiskFull
+		}
+		voterCount, isAnyDiskFull = voterCount+1, isAnyDiskFull || isFull
+		if isRunning && !isFull {
+			roomCount++
 		}
 	}
-	return fullCount > 0 && 2*fullCount >= voterCount
+	return isAnyDiskFull && 2*roomCount <= voterCount
 }
 
 // AbandonSnapshot reports that the snapshot that a task asked for was not stored. The node asks for another.

@@ -74,8 +74,7 @@ func (n *Node) transferIfDegraded() (hasTransferred bool) {
 	successor := n.findSuccessorAmong(func(candidate *replicapb.PeerStatus) bool {
 		isBetter := isStarved && candidate.GetStallPercent()*stallRatio < stallPercent ||
 			n.isDiskFull && !candidate.GetIsDiskFull() && candidate.GetStallPercent()*stallRatio < starvedStallPercent
-		return isBetter && !candidate.GetIsLagging() && getWriteLatency(candidate) < 2*n.config.GetTickInterval()+n.getWriteLatency() &&
-			n.getClientDeficit(candidate.GetStableClientCounts()) <= n.getClientDeficit(n.clients.counts.Stable)
+		return isBetter && n.canServeAsWell(candidate)
 	})
 	if successor == nil {
 		return false
@@ -86,4 +85,10 @@ func (n *Node) transferIfDegraded() (hasTransferred bool) {
 	n.config.Logger.Warningf("this member has stalled for %d%% of the time, and is_disk_full is %t", stallPercent, n.isDiskFull)
 	n.transferLeadership(successor)
 	return true
+}
+
+// canServeAsWell reports whether candidate has applied the log, and has about this node's write latency and clients.
+func (n *Node) canServeAsWell(candidate *replicapb.PeerStatus) bool {
+	return !candidate.GetIsLagging() && getWriteLatency(candidate) < 2*n.config.GetTickInterval()+n.getWriteLatency() &&
+		n.getClientDeficit(candidate.GetStableClientCounts()) <= n.getClientDeficit(n.clients.counts.Stable)
 }

@@ -71,3 +71,14 @@ func TestFullDiskMovesLeadershipAndOnlyAMajorityOfThemLacksSpace(t *testing.T) {
 	s.findLeader().process.SetDiskFull(true)
 	assert.Zero(t, s.countElections(time.Second, s.write))
 }
+
+func TestStoppedMemberHasNoRoom(t *testing.T) {
+	s := newScenario(t, 3)
+	s.kill(s.followers[0])
+	s.runFor(4 * electionTimeout)
+	assert.False(t, s.leader.process.LacksSpace())
+
+	s.followers[1].process.SetDiskFull(true)
+	s.runFor(electionTimeout)
+	assert.True(t, s.leader.process.LacksSpace())
+}

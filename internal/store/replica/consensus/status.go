@@ -63,6 +63,11 @@ type MemberStatus struct {
 	LastTerm, LastIndex uint64
 }
 
+// IsReachable reports whether the member runs, with or without a vote. It is false for the zero value.
+func (m MemberStatus) IsReachable() bool {
+	return m.State != "" && m.State != formatState(replicapb.PeerStatus_STATE_UNSPECIFIED)
+}
+
 // GetStatus returns the node's status.
 func (n *Node) GetStatus() Status {
 	status := Status{

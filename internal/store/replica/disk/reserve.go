@@ -40,9 +40,11 @@ func IsOutOfSpace(err error) bool {
 
 // MaintainReserve grows the reserve as far as there is room, and reports whether the disk is full.
 // While a second checkpoint is being written or awaits Prune, it repeats its previous answer.
-func (d *Directory) MaintainReserve() (isFull bool, err error) {
+// growthBytes is by how much the state may grow while the disk is full.
+func (d *Directory) MaintainReserve(growthBytes int64) (isFull bool, err error) {
 	r := &d.reserve
 	requiredBytes, checkpointCount := d.estimateCheckpointBytes()
+	requiredBytes += 2 * growthBytes // Two snapshots exist at a time.
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.writerCount > 0 || checkpointCount > 1 {

@@ -47,7 +47,7 @@ func (d *testDirectory) waitForNextSegment(index uint64) {
 
 func (d *testDirectory) requireFull(expected bool) {
 	d.t.Helper()
-	isFull, err := d.MaintainReserve()
+	isFull, err := d.MaintainReserve(0)
 	require.NoError(d.t, err)
 	require.Equal(d.t, expected, isFull)
 }
