@@ -173,8 +173,10 @@ func (c *Controller) serve(ctx context.Context, listener net.Listener) error {
 	<-ctx.Done()
 	if c.site == nil {
 		c.handOverDepots()
+		c.drain()
+	} else {
+		c.drainSite()
 	}
-	c.drain()
 	stopLoops()
 	server.Stop()
 	defer c.eventWorkers.Wait()
@@ -199,9 +201,17 @@ func (c *Controller) handOverDepots() {
 // last controller. Stopping earlier is safe too, only slower.
 func (c *Controller) drain() {
 	c.session.requestMove(&c.session.isDraining)
-	for deadline := c.readClock() + c.periods.drainTimeout; (c.countDepots() > 0 || c.site.isClosurePending()) && c.readClock() < deadline; {
-		time.Sleep(tickPeriod)
+	c.waitForDrain(func() bool { return c.countDepots() == 0 })
+}
+
+// waitForDrain returns false after the drain timeout.
+func (c *Controller) waitForDrain(isDone func() bool) bool {
+	for deadline := c.readClock() + c.periods.drainTimeout; !isDone(); time.Sleep(tickPeriod) {
+		if c.readClock() >= deadline {
+			return false
+		}
 	}
+	return true
 }
 
 func (c *Controller) checkReadiness() error {

@@ -32,7 +32,10 @@ const (
 	minConfirmationSpacing = 15 * time.Millisecond
 )
 
-var errStreamStalled = errors.New("the store confirmed nothing within the stream timeout")
+var (
+	errStreamStalled = errors.New("the store confirmed nothing within the stream timeout")
+	errStreamDrained = errors.New("the site opens a new stream for its shutdown")
+)
 
 type sessionOpener interface {
 	OpenSession(ctx context.Context) (storeclient.SessionStream, error)
@@ -44,6 +47,8 @@ type session struct {
 	openedAt unit.Instant
 	// watchdog ends the current stream. It is set before the receiver starts.
 	watchdog *time.Timer
+	// isOpenedInDrain is set if each request of the current stream asks for the drain. It is set before the receiver starts.
+	isOpenedInDrain bool
 
 	controller  *Controller
 	store       sessionOpener
@@ -77,6 +82,8 @@ type session struct {
 	// streamNumber is that of the first confirmation on the current stream, or 0.
 	streamNumber uint64
 	witnesses    reconciler.WitnessQueue
+	// cancelStream is nil before the first stream.
+	cancelStream context.CancelCauseFunc
 }
 
 type confirmation struct {
@@ -113,6 +120,9 @@ func (s *session) run(ctx context.Context) {
 func (s *session) runStream(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	s.mutex.Lock()
+	s.cancelStream, s.isOpenedInDrain = cancel, s.isDraining
+	s.mutex.Unlock()
 	group, ctx := errgroup.WithContext(ctx)
 	s.openedAt = s.controller.readInstant()
 	stream, err := s.store.OpenSession(ctx)
@@ -319,6 +329,15 @@ func (s *session) requestMove(flag *bool) {
 	s.mutex.Unlock()
 	s.requestConfirmation()
 	s.flush()
+}
+
+// reopenForDrain replaces the current stream by one that asks for the drain from its registration on.
+func (s *session) reopenForDrain() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isDraining = true; s.cancelStream != nil {
+		s.cancelStream(errStreamDrained)
+	}
 }
 
 func (s *session) getConfirmationAge() time.Duration {

@@ -42,6 +42,8 @@ type siteState struct {
 	storeClockOrigin atomic.Int64
 	// latestRuleAt and latestHeartbeatAt are readings of the controller's clock.
 	latestRuleAt, latestHeartbeatAt atomic.Int64
+	// isReleased is set while a stream that was opened during the drain shows neither an epoch nor a delegation of this site.
+	isReleased atomic.Bool
 
 	mutex   sync.Mutex
 	closure reconciler.SiteClosure
@@ -50,7 +52,7 @@ type siteState struct {
 }
 
 // NewSite returns the controller of a site node, which has no listener. Its process calls the methods of rpc.ControllerServer directly.
-func NewSite(config Config, store *storeclient.Client, identity *wire.Site) *Controller {
+func NewSite(config Config, store sessionOpener, identity *wire.Site) *Controller {
 	c := newController(config, store)
 	c.periods = sitePeriods
 	c.site = &siteState{identity: identity, bootOrigin: readBootClock() - time.Since(c.startTime), closure: reconciler.SiteClosure{LockID: identity.LockId}}
@@ -92,6 +94,7 @@ func (c *Controller) handleSiteUpdate(update *wire.SessionUpdate) {
 	for _, change := range update.Depots {
 		c.site.handleDepotUpdateLocked(change)
 	}
+	c.site.isReleased.Store(c.session.isOpenedInDrain && c.countDepots() == 0 && !c.site.closure.IsPending())
 	c.site.mutex.Unlock()
 	if c.queueClosure() {
 		c.session.flush()
@@ -129,14 +132,14 @@ func (c *Controller) queueClosure() (isQueued bool) {
 	return write != nil
 }
 
-// isClosurePending is false for a central controller.
-func (s *siteState) isClosurePending() bool {
-	if s == nil {
-		return false
+// drainSite waits until the store shows that this process holds no delegation, since the depot gets no other owner while one is open (D1).
+// A request that is still in flight can open one. Only the registration of a new stream is certain to be applied after all of those.
+func (c *Controller) drainSite() {
+	c.session.reopenForDrain()
+	if !c.waitForDrain(c.site.isReleased.Load) {
+		c.config.Node.Logger.Warn(`the store has not confirmed the end of the delegation, so the depot may have no owner until this site restarts or an admin runs "ampgrant cluster close-site"`,
+			"depot", c.site.identity.DepotId, "timeout", c.periods.drainTimeout.String())
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.closure.IsPending()
 }
 
 // recordStoreClock takes a reading from between startedAt and now, and assumes the middle.
