@@ -23,7 +23,7 @@ const (
 type depot struct {
 	id    string
 	epoch uint64
-	// claim is replaced under Controller.claimMutex when an edit changes the chargers.
+	// claim is replaced under Controller.claimMutex when an edit changes the chargers, or an OCPP device is bound.
 	claim *wire.Claim
 	// deadline is the reconciler's, as a time.Duration.
 	deadline atomic.Int64
@@ -120,7 +120,11 @@ func (c *Controller) stepDepotLocked(d *depot) {
 		c.config.Node.Logger.Error("assertion failed; the depot starts again from the store in a new epoch",
 			"depot", d.id, "assertion", failure.Message, "stack", string(failure.Stack))
 	}
-	d.deadline.Store(int64(d.reconciler.GetDeadline()))
+	isClaimRenewed, claimDeadline := d.reconciler.RenewClaim(unit.Instant(now))
+	if isClaimRenewed {
+		c.replaceClaim(d, d.reconciler.GetClaim())
+	}
+	d.deadline.Store(int64(min(d.reconciler.GetDeadline(), claimDeadline)))
 	d.isUrgent.Store(output.HasPendingSafetyCap)
 	d.unfencedPercent.Store(int32(output.UnfencedPercent))
 	if output.HasNewDirectives {

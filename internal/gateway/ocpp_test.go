@@ -43,6 +43,7 @@ type ocppGateway struct {
 	// csmsOffers is the set of the subprotocol headers that the CSMS has received.
 	csmsOffers sync.Map
 	authority  *pkitest.Authority
+	records    *recordtest.Store
 	// serveCSMS, if set, answers each request to the CSMS.
 	serveCSMS atomic.Pointer[http.HandlerFunc]
 }
@@ -53,6 +54,7 @@ func startOCPPGateway(t *testing.T, chargerID string, devices ...*wire.ClaimedDe
 	g := &ocppGateway{
 		testGateway: &testGateway{t: t, node: nodetest.New(t, authority, pki.RoleGateway, "gateway"), address: listener.Addr().String(), directory: make(fakeDirectory)},
 		authority:   authority,
+		records:     recordtest.NewStore(),
 		controller:  startController(t, authority, claim, func(context.Context, *wire.RelayUplink) {}),
 		client:      &http.Client{Transport: &http.Transport{TLSClientConfig: authority.GetChargerIssuer().OCPPClientConfig()}},
 		chargerID:   chargerID, passwordsPath: filepath.Join(t.TempDir(), "ocpp"), csmsPasswordsPath: filepath.Join(t.TempDir(), "csms"),
@@ -78,7 +80,7 @@ func startOCPPGateway(t *testing.T, chargerID string, devices ...*wire.ClaimedDe
 	g.passwords = config.Server.Passwords
 	config.Server.Upstream, err = ocppserver.NewUpstream("ws://"+csms.Listener.Addr().String(), nil)
 	require.NoError(t, err)
-	config.Server.Upstream.Outbox = recordtest.NewStore().NewClient()
+	config.Server.Upstream.Outbox = g.records.NewClient()
 	config.Server.Upstream.Passwords, err = passwordfile.OpenPlain(g.csmsPasswordsPath)
 	require.NoError(t, err)
 
@@ -186,6 +188,20 @@ func TestRefusedDeviceDoesNotReachTheCSMSAgain(t *testing.T) {
 	g.connectCharger()
 	_, wasRequested := g.csmsOffers.Load("ocpp2.0.1,ocpp1.6")
 	require.False(t, wasRequested)
+}
+
+func TestCSMSIsNotDialedWhileAnotherGatewayAwaitsItsReply(t *testing.T) {
+	t.Parallel()
+	g := startOCPPGateway(t, "a")
+	other := g.records.NewClient()
+	claimed, err := other.Attach(t.Context(), "a")
+	require.NoError(t, err)
+	_, err = other.Append(t.Context(), claimed.Claim, wire.NewBillingMessage("ocpp1.6", "MeterValues", []byte("{}"), "", time.Now()), true)
+	require.NoError(t, err)
+	g.connectCharger()
+	require.Zero(t, g.csmsRequestCount.Load())
+	other.Release(claimed.Claim)
+	require.Eventually(t, func() bool { return g.csmsRequestCount.Load() > 0 }, testTimeout, pollInterval)
 }
 
 func TestCSMSIsDialedAgainOnlyOnceTheChargerHasAnsweredAPing(t *testing.T) {

@@ -1,9 +1,11 @@
 package wire
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"regexp"
+	"strconv"
 	"time"
 )
 
@@ -24,4 +26,13 @@ func NewBillingMessage(ocppVersion, action string, payload []byte, salt string, 
 		OcppVersion: ocppVersion, Action: action, Payload: payload, ReceivedUnixMicros: receivedAt.UnixMicro(),
 		Digest: digest, MessageId: hex.EncodeToString(digest),
 	}
+}
+
+// GetAttemptID returns the OCPP message id of the next attempt. It changes after an error, because a CSMS that recognizes
+// it would repeat that error. It stays once the CSMS may have carried out a copy, which it must be able to recognize.
+func (m *BillingMessage) GetAttemptID() string {
+	if m.UnansweredMessageId != "" || m.RetryCount == 0 && m.FailureCount == 0 {
+		return cmp.Or(m.UnansweredMessageId, m.MessageId)
+	}
+	return m.MessageId + "-" + strconv.FormatUint(uint64(m.RetryCount), 36) + "-" + strconv.FormatUint(uint64(m.FailureCount), 36)
 }

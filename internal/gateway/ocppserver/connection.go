@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/prefetch"
 	"github.com/veltra-depots/ampgrant/internal/common/deadlines"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/gateway/billingqueue"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/csms"
@@ -32,8 +33,9 @@ type Connection struct {
 	// admission is nil for an expected device. Otherwise it is closed by the owner's first frame, and the
 	// CSMS is not dialed before, because the connection would displace that of the charger's real device.
 	admission chan struct{}
-	// arrivals has an element after a message or a pong of the charger. It and relay are nil without a CSMS.
+	// arrivals has an element after a message or a pong of the charger. It, queue and relay are nil without a CSMS.
 	arrivals chan struct{}
+	queue    *billingqueue.Queue
 	relay    *relay
 	charger  *wsconn.Conn
 	// id is set before the first update.

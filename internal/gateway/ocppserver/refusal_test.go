@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway/wsconn"
 )
 
 func TestOnlyALastingFailureOfTheHandshakeIsARefusal(t *testing.T) {
@@ -17,6 +19,7 @@ func TestOnlyALastingFailureOfTheHandshakeIsARefusal(t *testing.T) {
 		isRefusal   bool
 	}{
 		{httptest.NewServer, http.StatusUnauthorized, true},
+		{httptest.NewServer, http.StatusSwitchingProtocols, true}, // It lacks the headers of an upgrade.
 		{httptest.NewServer, http.StatusServiceUnavailable, false},
 		{httptest.NewTLSServer, http.StatusServiceUnavailable, true}, // Its certificate is not trusted.
 	} {
@@ -27,5 +30,21 @@ func TestOnlyALastingFailureOfTheHandshakeIsARefusal(t *testing.T) {
 		_, err = upstream.dial(t.Context(), "a", subprotocols)
 		require.Error(t, err)
 		require.Equal(t, test.isRefusal, errors.As(err, &refusalError{}), err)
+		require.NotErrorIs(t, err, errVersionRefused, "that would reject the charger's billing messages")
+	}
+}
+
+func TestValidUpgradeWithoutAnOfferedSubprotocolRefusesTheVersion(t *testing.T) {
+	for _, subprotocol := range []string{"", "ocpp2.0.1"} {
+		csms := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if _, err := wsconn.Upgrade(writer, request, subprotocol); err != nil {
+				t.Error(err)
+			}
+		}))
+		t.Cleanup(csms.Close)
+		upstream, err := NewUpstream(strings.Replace(csms.URL, "http", "ws", 1), nil)
+		require.NoError(t, err)
+		_, err = upstream.dial(t.Context(), "a", []string{"ocpp1.6"})
+		require.ErrorIs(t, err, errVersionRefused)
 	}
 }

@@ -56,7 +56,7 @@ func (s *Server) newRelay(chargerID string, queue *billingqueue.Queue, mutex *sy
 }
 
 func (s *Server) newAttachedRelay(c *Connection, version codec.Version) *relay {
-	r := s.newRelay(c.chargerID, billingqueue.New(s.config.Upstream.Outbox, c.chargerID), &c.mutex, c.session.GetProxy())
+	r := s.newRelay(c.chargerID, c.queue, &c.mutex, c.session.GetProxy())
 	r.connection, r.version = c, version
 	return r
 }
@@ -157,7 +157,7 @@ func (r *relay) applyOutputLocked(messages [][]byte, command *wire.BillingComman
 	if linkFailure != nil {
 		r.dropUpstreamLocked(linkFailure)
 	}
-	if r.connection == nil && r.upstream == nil && r.proxy.GetDialVersion() != "" {
+	if r.upstream == nil && r.proxy.GetDialVersion() != "" {
 		select {
 		case r.dialSignal <- struct{}{}:
 		default:

@@ -14,6 +14,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/passwordfile"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/gateway/billingqueue"
 	"github.com/veltra-depots/ampgrant/internal/gateway/polled"
 	"github.com/veltra-depots/ampgrant/internal/gateway/wsconn"
 )
@@ -65,11 +66,16 @@ func (s *Server) upgrade(writer http.ResponseWriter, request *http.Request) {
 	if _, wasRefused := s.refusedDeviceIDs.Load(c.deviceID); wasRefused || !s.router.IsDeviceExpected(peer) {
 		c.admission = make(chan struct{})
 	}
+	if upstream := s.config.Upstream; upstream != nil {
+		c.queue = billingqueue.New(upstream.Outbox, c.chargerID)
+	}
 	versions, negotiated := c.chooseVersions(request.Context())
 	subprotocol := selectSubprotocol(request, versions)
 	if c.charger, err = s.openSocket(writer, request, subprotocol); err != nil {
 		s.node.LogHandshakeFailure(request.RemoteAddr, err)
-		negotiated.discard()
+		if negotiated.discard(); c.queue != nil {
+			c.queue.Release()
+		}
 		return
 	}
 	c.start(peer, parseVersion(subprotocol), negotiated)

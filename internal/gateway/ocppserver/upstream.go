@@ -102,8 +102,10 @@ func classifyDialError(err error, response *http.Response, versions []string) er
 	case isOperationError && operationError.Op == "remote error": // crypto/tls returns the peer's alert this way.
 		return refusalError{operationError}
 	case response == nil:
-	case response.StatusCode == http.StatusSwitchingProtocols:
+	case errors.Is(err, wsconn.ErrUnofferedSubprotocol):
 		return fmt.Errorf("%w of %v: %w", errVersionRefused, versions, err)
+	case response.StatusCode == http.StatusSwitchingProtocols:
+		return refusalError{err}
 	case response.StatusCode < http.StatusInternalServerError:
 		return refusalError{fmt.Errorf("the CSMS answers the upgrade with HTTP status %d", response.StatusCode)}
 	}

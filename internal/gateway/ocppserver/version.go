@@ -9,11 +9,12 @@ import (
 	"strings"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/csms"
 )
 
-// negotiationTimeout is how long a CSMS that is down delays a charger that offers several versions.
+// negotiationTimeout is how long a CSMS or an outbox that is down delays a charger that offers several versions.
 const negotiationTimeout = time.Second
 
 // anyCharger is the key of the CSMS's latest choice for any charger.
@@ -67,7 +68,7 @@ func (c *Connection) chooseVersions(ctx context.Context) (versions []string, neg
 	if upstream == nil || len(c.offeredVersions) < 2 {
 		return subprotocols, nil
 	}
-	if c.admission == nil {
+	if c.admission == nil && !c.hasOpenAttempt(ctx) {
 		ctx, cancel := context.WithTimeout(ctx, negotiationTimeout)
 		defer cancel()
 		negotiated, _ = c.negotiateUpstream(ctx) // The relay tries again, and logs the error.
@@ -79,6 +80,15 @@ func (c *Connection) chooseVersions(ctx context.Context) (versions []string, neg
 	}
 	// Nearly every CSMS speaks 1.6.
 	return []string{string(codec.Version16)}, nil
+}
+
+// hasOpenAttempt reports whether a dial would displace a connection that awaits the reply to a billing message.
+// Its claim keeps the queue's previous holder from beginning another attempt.
+func (c *Connection) hasOpenAttempt(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, negotiationTimeout)
+	defer cancel()
+	result, _ := c.queue.Execute(ctx, &wire.BillingCommand{Operation: &wire.BillingCommand_ClaimQueue{ClaimQueue: &wire.ClaimBillingQueue{}}}) // The relay claims it again.
+	return result.GetQueue().GetAttempt() != nil
 }
 
 // negotiateUpstream offers the CSMS the charger's versions, and remembers its choice.

@@ -29,6 +29,9 @@ const (
 	acceptGUID = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11"
 )
 
+// ErrUnofferedSubprotocol is the error of Dial for a response that is valid otherwise.
+var ErrUnofferedSubprotocol = errors.New("the upgrade's response has a subprotocol that was not offered")
+
 // Client opens connections, and runs an event loop for them while any is open. It is safe for concurrent use.
 type Client struct {
 	tlsConfig           *tls.Config
@@ -121,7 +124,7 @@ func requestUpgrade(connection io.ReadWriter, request *http.Request, subprotocol
 	case header.Get("Sec-WebSocket-Extensions") != "":
 		err = errors.New("the upgrade's response has an extension that was not offered")
 	case subprotocol != "" && !slices.ContainsFunc(subprotocols, func(offered string) bool { return strings.EqualFold(offered, subprotocol) }):
-		err = fmt.Errorf("the upgrade's response has the subprotocol %.40q, which was not offered", subprotocol)
+		err = fmt.Errorf("%w: %.40q", ErrUnofferedSubprotocol, subprotocol)
 	}
 	unread, _ = source.Peek(source.Buffered()) // This reads nothing.
 	return response, unread, err

@@ -8,6 +8,7 @@ import (
 	"github.com/gobwas/httphead"
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsflate"
+	"golang.org/x/net/http/httpguts"
 )
 
 // Upgraded is the result of an upgrade.
@@ -35,6 +36,12 @@ func Upgrade(writer http.ResponseWriter, request *http.Request, subprotocol stri
 			if accepted, _ := extension.Negotiate(offer); accepted.Size() > 0 {
 				header["Sec-WebSocket-Extensions"] = []string{wsflate.ExtensionName + "; client_no_context_takeover; server_no_context_takeover"}
 			}
+		}
+	}
+	// HTTPUpgrader reads only the first line of these lists, and takes that of Upgrade for one token.
+	for name, token := range map[string]string{"Connection": "Upgrade", "Upgrade": "websocket"} {
+		if httpguts.HeaderValuesContainsToken(request.Header[name], token) {
+			request.Header.Set(name, token)
 		}
 	}
 	_, buffers, _, err := ws.HTTPUpgrader{Header: header, Timeout: closeTimeout}.Upgrade(request, writer)

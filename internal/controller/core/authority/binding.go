@@ -34,15 +34,13 @@ func (b *binding) check(deviceID []byte) error {
 }
 
 // Bind admits a device under the charger's id. The first device is bound to it.
-func (c *Charger) Bind(deviceID []byte) error {
+func (c *Charger) Bind(deviceID []byte) (isFirstDevice bool, err error) {
 	b := &c.binding
-	if err := b.check(deviceID); err != nil {
-		return err
+	if err := b.check(deviceID); err != nil || len(b.deviceID) > 0 {
+		return false, err
 	}
-	if len(b.deviceID) == 0 {
-		b.deviceID = slices.Clone(deviceID)
-	}
-	return nil
+	b.deviceID = slices.Clone(deviceID)
+	return true, nil
 }
 
 // GetClaimedDevices returns what a gateway needs to predict Bind for an OCPP device, or nil.

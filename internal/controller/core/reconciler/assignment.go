@@ -107,14 +107,7 @@ func (r *Reconciler) assignChargers(now unit.Instant, previous *layoutState, pre
 		}
 	}
 	if r.claim == nil || len(previous.chargers) != len(r.chargers) || slices.Contains(previousIndexes, authority.NewCharger) {
-		r.claim = &wire.Claim{DepotId: r.depotID, Epoch: uint64(r.authority.GetLayoutRevision()), ChargerIds: make([]string, len(r.chargers))}
-		for index := range r.chargers {
-			r.claim.ChargerIds[index] = r.layout.Chargers[index].ID
-			if devices := r.authority.GetCharger(index).GetClaimedDevices(); devices != nil {
-				r.claim.Devices = append(r.claim.Devices, devices)
-			}
-		}
-		r.claim.SetDigest()
+		r.buildClaim(uint64(r.authority.GetLayoutRevision()))
 	}
 }
 

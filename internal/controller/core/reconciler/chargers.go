@@ -56,9 +56,11 @@ func (r *Reconciler) Attach(chargerID string, deviceID []byte) (Handle, error) {
 	if !exists {
 		return 0, ErrUnknownCharger
 	}
-	if err := r.authority.GetCharger(index).Bind(deviceID); err != nil {
+	isFirstDevice, err := r.authority.GetCharger(index).Bind(deviceID)
+	if err != nil {
 		return 0, err
 	}
+	r.claimRenewal.isNeeded = r.claimRenewal.isNeeded || isFirstDevice && r.layout.Chargers[index].OCPP != nil
 	r.dirty.Add(index)
 	r.hasPlannedDevice = r.hasPlannedDevice || r.layout.Chargers[index].IsPlanned
 	return r.chargers[index].handle, nil

@@ -86,6 +86,8 @@ type Reconciler struct {
 	wide    *policy.WideRules
 	meters  meters
 
+	claimRenewal claimRenewal
+
 	failure           *Failure
 	isFailureReported bool
 	// epochRequestedAt is when the epoch began, or when stepFailed last asked for another.

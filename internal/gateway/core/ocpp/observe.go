@@ -34,15 +34,15 @@ type observation struct {
 // handleCall processes a CALL of the charger, and reports whether it is a billing message from its queue.
 func (s *Session) handleCall(now time.Time, frame codec.Frame) (isQueuedBilling bool) {
 	s.observation.callCount++
-	message, values := s.decodeMessage(now, frame)
-	isTransactional := csms.IsTransactional(frame)
-	isQueuedBilling = isTransactional && message.IsQueued
+	isBilling := csms.IsBilling(s.config.Version, frame)
+	message, values := s.decodeMessage(now, frame, isBilling)
+	isQueuedBilling = isBilling && message.IsQueued
 	isTriggered := !message.IsQueued && s.isTriggeredSample(now, frame)
 	s.backlog.recordCall(now, isQueuedBilling)
 	if s.holdRepetition(now, frame) {
 		return isQueuedBilling
 	}
-	isRepeatable := isTransactional && !isTriggered
+	isRepeatable := csms.IsTransactional(frame) && !isTriggered
 	s.passHeldCall(now, isRepeatable)
 	if s.proxy == nil || !s.proxy.IsRepetition(frame) {
 		s.observeCall(now, frame.Action, message, values)
@@ -59,8 +59,7 @@ func (s *Session) handleCall(now time.Time, frame codec.Frame) (isQueuedBilling 
 }
 
 func (s *Session) dispatchCall(now time.Time, frame codec.Frame, isTriggered bool) {
-	// No CSMS could read a payload that is not JSON, and an error would make the charger repeat it.
-	if s.proxy != nil && frame.Payload != nil {
+	if s.proxy != nil {
 		s.proxy.HandleCall(now, frame, isTriggered)
 	} else {
 		s.replyToCharger(now, frame.Action, s.config.Version.NewStandaloneReply(frame))
@@ -77,8 +76,8 @@ func isObserved(action string) bool {
 }
 
 // decodeMessage returns the fields before the first that cannot be read.
-func (s *Session) decodeMessage(now time.Time, frame codec.Frame) (connector.Message, *metering.Values) {
-	if !isObserved(frame.Action) {
+func (s *Session) decodeMessage(now time.Time, frame codec.Frame, isBilling bool) (connector.Message, *metering.Values) {
+	if !isObserved(frame.Action) && !isBilling {
 		return connector.Message{Report: &codec.Report{}}, &metering.Values{}
 	}
 	report, reportErr := codec.ParseReport(frame)
@@ -146,7 +145,7 @@ func (s *Session) observeStatus(now time.Time, notification connector.Message) {
 // isTriggeredSample also goes by the time, because not every model gives such a sample the context Trigger.
 func (s *Session) isTriggeredSample(now time.Time, frame codec.Frame) bool {
 	hasContext := func(prefix string) bool { return bytes.Contains(frame.Payload, []byte(`"`+prefix)) }
-	return frame.Action == codec.ActionMeterValues && (hasContext(`Trigger"`) || now.Sub(s.observation.sampleTriggeredAt) <= connector.NextReportTimeout && !hasContext("Sample."))
+	return frame.Action == codec.ActionMeterValues && (hasContext(`Trigger"`) || now.Sub(s.observation.sampleTriggeredAt) <= connector.NextReportTimeout && !hasContext("Sample.") && !hasContext("Transaction."))
 }
 
 // stepStation acts on the timers of the connectors and their meters.

@@ -47,11 +47,12 @@ func (s *Session) stepTransactions(now time.Time) {
 		hasOutlastedShare := o.hasTriedUnusedShare && o.IsCharging() && o.IsRunning() && s.isDue(now, o.Transaction.StartedAt.Add(connector.MaxEndDelay))
 		o.hasTriedUnusedShare = o.hasTriedUnusedShare && !hasOutlastedShare && !o.State.IsVacant()
 		s.checkUnconfirmed(now, o)
+		if s.mustTerminate(o) {
+			s.terminateTransaction(now, o)
+		}
 		switch {
 		case o.IsRunning() && s.admission.refusesTransactions:
 			s.stopTransaction(now, o)
-		case o.Transaction.Resume.IsMisdirected && o.Transaction.ID != "" && !s.holdsStartReply(o):
-			s.terminateTransaction(now, o.Connector)
 		case s.isResumeDue(now, o) && !o.Transaction.Resume.IsQueued:
 			s.resumeTransaction(now, o)
 		}
@@ -125,15 +126,6 @@ func (s *Session) matchResume(c *connector.Connector, message connector.Message)
 	hasChangedVehicle := !departedAt.Equal(o.openResume.departedAt) && message.OccurredAt.Sub(departedAt) >= minVehicleChangeDuration
 	c.Transaction.Resume.IsMisdirected = s.proxy != nil && hasChangedVehicle && strings.EqualFold(message.GetIDTag(), o.openResume.idTag)
 	o.openResume = nil
-}
-
-// terminateTransaction stops the transaction at c for good, because its id tag may not pay for it.
-func (s *Session) terminateTransaction(now time.Time, c *connector.Connector) {
-	if c.IsRunning() && c.Transaction.Phase != connector.PhaseTerminating {
-		s.station.Terminate(now, c)
-		s.calls.urgent = append(s.calls.urgent, &call{Call: s.config.Version.NewRemoteStop(c.Transaction.ID)})
-		s.isStatusDue = true
-	}
 }
 
 // retryFailedResumes follows a new id tag, which may succeed where the previous one has failed.

@@ -23,7 +23,7 @@ type upstreamState struct {
 	generation int
 	rate       rateWindow
 	calls      []*call
-	// unfilteredCalls precede them while the filter must wait for the charger's model.
+	// unfilteredCalls precede them while the filter must wait for the charger's model or its billing queue.
 	unfilteredCalls []unfilteredCall
 	// description is what the latest Status has said of the proxy.
 	description proxyDescription
@@ -80,11 +80,6 @@ func (s *Session) stepProxy(now time.Time) {
 	for _, reply := range output.Replies {
 		s.replyToCharger(now, reply.Action, reply.Frame)
 	}
-	for _, transactionID := range output.RefusedTransactionIDs {
-		if c := s.station.FindTransaction(transactionID); c != nil {
-			s.terminateTransaction(now, c)
-		}
-	}
 	if s.proxy.HasDroppedMessage() {
 		s.recordDroppedMessage()
 	}
@@ -94,24 +89,43 @@ func (s *Session) stepProxy(now time.Time) {
 	}
 }
 
-// filterUpstreamCalls keeps their order. A call about profiles waits for the charger's answer to a first
-// grant, and gets an error after ReplyTimeout, because the CSMS would take Rejected or Unknown for the charger's answer.
+// filterUpstreamCalls keeps their order. One that has waited for ReplyTimeout gets an error, because the CSMS would take Rejected or Unknown for the charger's answer.
 func (s *Session) filterUpstreamCalls(now time.Time) {
 	for u := &s.upstream; len(u.unfilteredCalls) > 0; u.unfilteredCalls = slices.Delete(u.unfilteredCalls, 0, 1) {
-		switch next := u.unfilteredCalls[0]; {
-		case s.grants.isModelKnown() || !csms.ConcernsProfiles(next.frame):
+		next := u.unfilteredCalls[0]
+		switch reason := s.findWaitReason(next.frame); {
+		case reason == "":
 			s.filterUpstreamCall(now, next.frame)
 		case s.isDue(now, next.receivedAt.Add(ReplyTimeout)):
-			s.proxy.SendReply(codec.NewError(next.frame.ID, "InternalError", "the load manager has not limited this charger yet; repeat the call"))
+			s.proxy.SendReply(codec.NewError(next.frame.ID, "InternalError", "the load manager "+reason+"; repeat the call"))
 		default:
 			return
 		}
 	}
 }
 
+// findWaitReason says why a call of the CSMS cannot be filtered yet, or returns "".
+func (s *Session) findWaitReason(request codec.Frame) string {
+	switch {
+	case !s.grants.isModelKnown() && csms.ConcernsProfiles(request):
+		return "has not limited this charger yet"
+	case !s.proxy.KnowsQueue() && s.findUnknownTransactionID(request) != "":
+		return "cannot look up this transactionId yet"
+	}
+	return ""
+}
+
+// findUnknownTransactionID returns the id in a call of the CSMS if the charger may know that transaction under another, or "".
+func (s *Session) findUnknownTransactionID(request codec.Frame) string {
+	if upstreamID, _ := codec.ParseTransaction(request); s.config.Version == codec.Version16 && s.station.FindTransaction(upstreamID) == nil {
+		return upstreamID
+	}
+	return ""
+}
+
 // filterUpstreamCall relays a call of the CSMS, or answers it if it could lift a limit (O8).
 func (s *Session) filterUpstreamCall(now time.Time, request codec.Frame) {
-	if upstreamID, _ := codec.ParseTransaction(request); s.config.Version == codec.Version16 && s.station.FindTransaction(upstreamID) == nil {
+	if upstreamID := s.findUnknownTransactionID(request); upstreamID != "" {
 		request.Payload = codec.ReplaceTransactionID(request.Payload, upstreamID, s.proxy.FindChargerTransactionID(upstreamID))
 	}
 	switch refusal, isRefused := s.config.Proxy.FindRefusal(request, s.mayUseTransactionProfiles()); {

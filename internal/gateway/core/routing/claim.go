@@ -55,6 +55,11 @@ func (r *Router) handleClaim(stream *Stream, message *wire.Claim) {
 		}
 		return
 	}
+	// The owner has only bound further devices.
+	if previous != nil && previous.stream == stream && previous.epoch == message.Epoch && len(message.Devices) > 0 && !hasSameChargers && slices.Equal(previous.chargerIDs, message.ChargerIds) {
+		previous.devices, previous.digest = message.Devices, message.Digest
+		return
+	}
 	next := &claim{depotID: message.DepotId, epoch: message.Epoch, stream: stream, ownedEpoch: r.directory.getOwnedEpoch(message.DepotId)}
 	// A higher epoch changes no route unless several depots list one of the chargers.
 	if hasSameChargers && !slices.ContainsFunc(previous.chargerIDs, func(id string) bool { return r.outrankedClaims[id] != nil }) {

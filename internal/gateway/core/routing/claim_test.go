@@ -352,3 +352,16 @@ func TestDigestsChangeNoUplink(outer *testing.T) {
 		}
 	})
 }
+
+func TestClaimThatAddsABindingRepeatsNoAttachment(t *testing.T) {
+	h := newHarness(t)
+	stream := h.openStream()
+	h.connectCharger("a")
+	h.sendClaim(stream, "north", 5, "a")
+	h.requireUplink(stream, "attach 1 to north@5", "status 1 at 1/1")
+	renewed := &wire.Claim{DepotId: "north", Epoch: 5, ChargerIds: []string{"a"}, Devices: []*wire.ClaimedDevices{{ChargerId: "a", DeviceId: []byte("device")}}}
+	renewed.SetDigest()
+	h.HandleDownlink(stream, &wire.RelayDownlink{Claims: []*wire.Claim{renewed}})
+	h.requireUplink(stream)
+	require.False(t, h.IsDeviceExpected("a", []byte("second")))
+}

@@ -135,6 +135,10 @@ const (
 
 // The behaviours of the record store that end with v0.5.0. They apply by the format version of a record entry.
 const (
+	// NoStoredRefusals keeps no refused transaction in a billing queue.
+	NoStoredRefusals = Behavior(Version5)
+	// NoUnansweredMessageIDs does not keep the id under which the CSMS may have a billing message, so an error changes it.
+	NoUnansweredMessageIDs = Behavior(Version5)
 	// NoLateReports keeps no position of a former owner's reports, and so drops their events and their sessions without an id.
 	NoLateReports = Behavior(Version5)
 	// NoIdleRegisters counts unreported energy only by the registers at the starts of sessions.

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 const (
@@ -52,13 +53,17 @@ func (t *transaction) finishAttempt(request *wire.FinishBillingAttempt) {
 		message.ErrorCode, message.ErrorDescription = errorCode, errorDescription
 	}
 	message.AttemptCount++
+	mayBeCarriedOut := request.Outcome == wire.FinishBillingAttempt_OUTCOME_NO_REPLY || isPossiblyDuplicated(message, t.totals)
+	if mayBeCarriedOut && !migrate.NoUnansweredMessageIDs.AppliesTo(t.environment.FormatVersion) {
+		message.UnansweredMessageId = message.GetAttemptID()
+	}
 	t.queue.ErrorDescription = cmp.Or(errorDescription, errorCode, t.queue.ErrorDescription)
 	switch request.Outcome {
 	case wire.FinishBillingAttempt_OUTCOME_DELIVERED:
-		t.finishMessage(message)
+		t.finishMessage(message, request.Authorization)
 		t.recordDelivery(message, request.UpstreamTransactionId)
 	case wire.FinishBillingAttempt_OUTCOME_REJECTED:
-		t.finishMessage(message)
+		t.finishMessage(message, request.Authorization)
 		t.addRejected(message)
 	case wire.FinishBillingAttempt_OUTCOME_FAILED:
 		message.FailureCount++
@@ -70,7 +75,8 @@ func (t *transaction) finishAttempt(request *wire.FinishBillingAttempt) {
 	}
 }
 
-func (t *transaction) finishMessage(message *wire.BillingMessage) {
+func (t *transaction) finishMessage(message *wire.BillingMessage, authorization wire.FinishBillingAttempt_Authorization) {
+	t.recordAuthorization(message, authorization)
 	message.FinishedUnixMicros, t.queue.ErrorDescription = t.environment.UnixMicros, ""
 	t.removePending(message)
 }

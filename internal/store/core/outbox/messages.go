@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 func getChargedBytes(message *wire.BillingMessage) uint64 {
@@ -78,6 +79,9 @@ func (t *transaction) appendMessage(given *wire.BillingMessage, wasSent bool) (s
 		AssignsTransactionId: given.AssignsTransactionId, EndsTransaction: given.EndsTransaction,
 		IsPossiblyDuplicated: given.IsPossiblyDuplicated || wasSent,
 		Sequence:             t.totals.LastSequence, ChargerId: t.queue.ChargerId,
+	}
+	if !migrate.NoUnansweredMessageIDs.AppliesTo(t.environment.FormatVersion) {
+		message.UnansweredMessageId = given.UnansweredMessageId
 	}
 	t.referenceAlias(message)
 	t.addPending(message)

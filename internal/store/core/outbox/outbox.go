@@ -31,6 +31,7 @@ const (
 	// messageOverheadBytes is charged for a message's keys and other fields.
 	messageOverheadBytes    = 256
 	retainedReceiptCount    = 16
+	retainedRefusalCount    = 64
 	retainedOpenAliasCount  = 64
 	retainedEndedAliasCount = 8
 )
@@ -85,6 +86,7 @@ func (t *transaction) applyCommand(command *wire.BillingCommand) {
 	case *wire.BillingCommand_EndTransaction:
 		if t.requireHolder(claim) {
 			t.endTransaction(operation.EndTransaction.TransactionId)
+			t.deleteRefusal(operation.EndTransaction.TransactionId)
 		}
 	case *wire.BillingCommand_ImportMessages:
 		t.importMessages(operation.ImportMessages)

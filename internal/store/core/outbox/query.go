@@ -79,7 +79,7 @@ func (p *pageBuilder) buildRange(source table) kv.Range {
 func (p *pageBuilder) readQueues() {
 	scanValues(&p.view, p.buildRange(queueTable), func(_ []byte, queue *wire.BillingQueue) bool {
 		if queue.SizeBytes > 0 && p.addItem(queue.ChargerId, 0, 0) {
-			queue.Aliases, queue.Receipts = nil, nil
+			queue.Aliases, queue.Receipts, queue.RefusedTransactionIds = nil, nil, nil
 			p.page.Queues = append(p.page.Queues, queue)
 		}
 		return !p.page.HasMore

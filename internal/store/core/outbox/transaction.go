@@ -89,7 +89,11 @@ func (v *view) completeMessage(stored *wire.BillingMessage, totals *wire.Billing
 	if stored.Alias != nil {
 		stored.Alias = v.readAlias(stored.ChargerId, stored.TransactionId)
 	}
-	stored.IsPossiblyDuplicated = stored.IsPossiblyDuplicated || stored.Sequence <= totals.RestoredSequence
+	stored.IsPossiblyDuplicated = isPossiblyDuplicated(stored, totals)
+}
+
+func isPossiblyDuplicated(stored *wire.BillingMessage, totals *wire.BillingTotals) bool {
+	return stored.IsPossiblyDuplicated || stored.Sequence <= totals.RestoredSequence
 }
 
 // transaction applies one command to one queue.

@@ -80,7 +80,8 @@ func validateMessage(message *wire.BillingMessage) error {
 		return errors.New("assigns_transaction_id needs a transaction_id")
 	}
 	return errors.Join(validateIdentifier("ocpp_version", message.OcppVersion), validateIdentifier("action", message.Action),
-		validateIdentifier("message_id", message.MessageId), validateIdentifier("transaction_id", message.TransactionId))
+		validateIdentifier("message_id", message.MessageId), validateIdentifier("transaction_id", message.TransactionId),
+		validateIdentifier("unanswered_message_id", message.UnansweredMessageId))
 }
 
 func validateImport(request *wire.ImportBillingMessages) error {

@@ -15,7 +15,7 @@ import (
 func TestChargerFrameIsRecoveredIfItsIDAndActionCanBeRead(t *testing.T) {
 	for message, expected := range map[string]codec.Frame{
 		`[2,"a","Heartbeat",{"x":1,"x":2}]`: {Type: codec.TypeCall, ID: "a", Action: "Heartbeat", Payload: []byte(`{"x":1,"x":2}`)},
-		`[2,"a","Heartbeat",{"x":]`:         {Type: codec.TypeCall, ID: "a", Action: "Heartbeat"},
+		`[2,"a","Heartbeat",{"x":]`:         {Type: codec.TypeCall, ID: "a", Action: "Heartbeat", Payload: []byte(`{"x":`)},
 		`[3,"a",{"status":`:                 codec.NewError("a", "FormationViolation", "the charger's reply is malformed"),
 	} {
 		frame, isRecovered, err := codec.ParseChargerFrame(codec.Version16, []byte(message))

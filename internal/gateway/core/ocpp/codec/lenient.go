@@ -18,11 +18,16 @@ import (
 // maxTextBytes is above every field that the session uses.
 const maxTextBytes = 256
 
-var lenientOptions = json.JoinOptions(jsontext.AllowDuplicateNames(true), json.MatchCaseInsensitiveNames(true))
+var lenientOptions = json.JoinOptions(jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true), json.MatchCaseInsensitiveNames(true))
 
 // DecodeLeniently ignores the case of names, and takes the last of duplicate ones.
 func DecodeLeniently(payload jsontext.Value, target any) error {
 	return json.Unmarshal(payload, target, lenientOptions)
+}
+
+// IsPayload reports whether payload is a JSON object. That may have half a surrogate pair, as when firmware truncates UTF-16.
+func IsPayload(payload jsontext.Value) bool {
+	return payload.Kind() == '{' && payload.IsValid(lenientOptions)
 }
 
 // Text is a JSON string without its surrounding spaces and control characters, or a
@@ -143,7 +148,7 @@ func (t Text) ParseTimestamp() (parsed time.Time, hasZone bool) {
 }
 
 // ParseChargerFrame also accepts the malformed messages that a charger would send again on every connection.
-// A malformed call has a nil Payload unless that is JSON. A malformed reply has TypeError, and an ID that may be empty.
+// The Payload of a malformed call may fail IsPayload. A malformed reply has TypeError, and an ID that may be empty.
 // With either, err describes the defect and isRecovered is set.
 func ParseChargerFrame(version Version, message []byte) (frame Frame, isRecovered bool, err error) {
 	frame, err = parseFrame(message, len(message) > maxStrictBytes)
@@ -155,7 +160,8 @@ func ParseChargerFrame(version Version, message []byte) (frame Frame, isRecovere
 		return Frame{Type: TypeResult}, false, nil // A keepalive, which is ignored like a reply to no call.
 	}
 	// Vendor names in Latin-1 are common.
-	decoder := jsontext.NewDecoder(bytes.NewBuffer(bytes.ToValidUTF8(message, []byte("?"))), lenientOptions)
+	repaired := bytes.ToValidUTF8(message, []byte("?"))
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(repaired), lenientOptions)
 	readText := func() string {
 		var value Text
 		_ = value.UnmarshalJSONFrom(decoder) // It is empty after an error.
@@ -170,6 +176,7 @@ func ParseChargerFrame(version Version, message []byte) (frame Frame, isRecovere
 	if id == "" || frame.Action == "" || len(frame.Action) > MaxIDLength {
 		return Frame{}, false, err
 	}
+	frame.Payload = bytes.TrimSuffix(bytes.Trim(repaired[decoder.InputOffset():], ", \t\r\n"), []byte("]"))
 	if payload, payloadErr := decoder.ReadValue(); payloadErr == nil && payload.Kind() == '{' {
 		frame.Payload = payload
 	}

@@ -18,7 +18,7 @@ func (s *Station) FillHandover(now time.Time, handover *chargerpb.OcppHandover, 
 		t := &c.Transaction
 		isClosed := t.Phase == PhaseTerminating || t.Phase == PhaseClosed || t.Phase == PhaseDeparted || t.Phase != PhaseInterrupted && !t.laterPauseAt.IsZero()
 		known := &chargerpb.OcppTransaction{
-			OutletId: c.ID, TransactionId: t.ID, IsClosed: isClosed,
+			OutletId: c.ID, TransactionId: t.ID, IsClosed: isClosed, IsMisdirected: c.IsMisdirected(),
 			IsStopping: !isClosed && (refusesTransactions || t.Stop.explainsEnd(cmp.Or(t.endedAt, now))),
 		}
 		switch {
@@ -96,6 +96,9 @@ func (s *Station) inheritTransaction(now, stoppedAt time.Time, c *Connector, ear
 	}
 	if !s.config.Version.IsTransactionID(earlierID) {
 		earlierID = "" // It may be of the other version.
+	}
+	if earlier.IsMisdirected {
+		c.misdirectedID = earlierID
 	}
 	isSame, hasEnded := t.ID == "" || t.ID == earlierID, !t.endedAt.IsZero()
 	if isStopping {

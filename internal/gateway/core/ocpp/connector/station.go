@@ -109,6 +109,8 @@ type Connector struct {
 	// departedAt and departedID are those of the latest vehicle that has left.
 	departedAt time.Time
 	departedID string
+	// misdirectedID is that of the handover's transaction with is_misdirected, or empty.
+	misdirectedID string
 }
 
 // NewStation returns a station that has reported nothing.

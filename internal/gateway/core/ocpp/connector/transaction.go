@@ -25,9 +25,10 @@ type Transaction struct {
 	ID string
 	// StartedAt is zero if it began before this connection.
 	StartedAt time.Time
-	// Stop and Resume belong to the session, which sends those calls.
-	Stop   Stop
-	Resume Resume
+	// These three belong to the session, which sends those calls.
+	Stop        Stop
+	Resume      Resume
+	Termination Termination
 
 	// isReported is set by a StartTransaction or TransactionEvent. The reply to an earlier transaction's may arrive before.
 	isReported bool
@@ -59,6 +60,18 @@ type Resume struct {
 	Outcome string
 	// IsMisdirected is set if one for an earlier vehicle has started this transaction.
 	IsMisdirected bool
+}
+
+// Termination follows the remote stops of a transaction whose id tag may not pay for it.
+type Termination struct {
+	DueAt      time.Time
+	StopCount  int32
+	IsAccepted bool
+}
+
+// IsMisdirected reports whether a remote start for an earlier vehicle has started the transaction, on any connection.
+func (c *Connector) IsMisdirected() bool {
+	return c.Transaction.Resume.IsMisdirected || c.misdirectedID != "" && c.misdirectedID == c.Transaction.ID
 }
 
 // explainsEnd reports whether an end at endedAt is attributed to the stop.

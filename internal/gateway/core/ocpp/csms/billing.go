@@ -21,8 +21,12 @@ const (
 	urgentRelayTimeout = 250 * time.Millisecond
 	// maxResultBytes bounds the result that is kept for a repetition.
 	maxResultBytes = 4 << 10
-	// maxTriggeredCount bounds the gateway's own samples that wait in memory.
+	// maxTriggeredCount bounds the triggered samples that wait in memory after an error.
 	maxTriggeredCount = 8
+	// minRepetitionDelay is below the time for which any charger awaits a result.
+	minRepetitionDelay = 5 * time.Second
+	// maxNotificationCount bounds the notifications of that time to which a new one is compared.
+	maxNotificationCount = 16
 )
 
 type entryState int
@@ -45,8 +49,12 @@ type entry struct {
 	// replyID and receivedAt are those of its latest repetition.
 	replyID    string
 	receivedAt time.Time
-	// isTriggered is set for a sample that only the gateway has asked for, and that the charger may not repeat.
+	// notificationDigest is that of newMessage.
+	notificationDigest string
+	// isTriggered is set for a sample that the charger may not repeat, until it has done so.
 	isTriggered bool
+	// isMalformed is set if the payload is not JSON. The outbox then keeps it as a rejected message.
+	isMalformed bool
 	needsOutbox bool
 	// appendCount counts the appends that may have taken effect. After one, the entry stays until one has certainly done so.
 	appendCount int
@@ -61,9 +69,16 @@ func (e *entry) mayBeStored() bool {
 	return e.appendCount > 0
 }
 
+// notification is a billing message without a transaction that has had its result.
+type notification struct {
+	digest     string
+	receivedAt time.Time
+}
+
 type billingQueue struct {
-	// entries is in the order of arrival.
-	entries []*entry
+	// entries and notifications are in the order of arrival.
+	entries       []*entry
+	notifications []notification
 	// These two are as in History.
 	lastDigest, lastResult string
 	// isHolding is set from the time at which a billing message has to stay in the charger until one gets a result.
@@ -81,23 +96,27 @@ func IsTransactional(frame codec.Frame) bool {
 	return frame.Action == codec.ActionMeterValues && bytes.Contains(frame.Payload, []byte(`"transactionId"`))
 }
 
-// isNotification is true for a call that informs the CSMS of something, which no later one replaces.
-func (p *Proxy) isNotification(frame codec.Frame) bool {
-	return p.config.Version.HasEmptyResult(frame.Action) && !isReport(frame.Action)
+// IsBilling reports whether frame is transactional, or informs the CSMS of something that no later call replaces.
+func IsBilling(version codec.Version, frame codec.Frame) bool {
+	return IsTransactional(frame) || version.HasEmptyResult(frame.Action) && !isReport(frame.Action)
 }
 
-func (p *Proxy) newMessage(now time.Time, frame codec.Frame, isTransactional bool) *wire.BillingMessage {
-	salt := ""
-	// Without a timestamp, a notification may equal an earlier one without being a repetition.
-	if !isTransactional && !bytes.Contains(frame.Payload, []byte(`"timestamp"`)) {
-		salt = p.newMessageID()
+// newMessage also returns the digest without a salt, or "" if frame is transactional.
+func (p *Proxy) newMessage(now time.Time, frame codec.Frame) (message *wire.BillingMessage, notificationDigest string) {
+	q, version := &p.billing, string(p.config.Version)
+	if message = wire.NewBillingMessage(version, frame.Action, frame.Payload, "", now); !IsTransactional(frame) {
+		notificationDigest = string(message.Digest)
+		q.notifications = slices.DeleteFunc(q.notifications, func(n notification) bool { return now.Sub(n.receivedAt) > minRepetitionDelay })
+		// A notification may equal an earlier one without being a repetition, if it has no timestamp or one of the same second.
+		if !bytes.Contains(frame.Payload, []byte(`"timestamp"`)) || slices.ContainsFunc(q.notifications, func(n notification) bool { return n.digest == notificationDigest }) {
+			message = wire.NewBillingMessage(version, frame.Action, frame.Payload, p.newMessageID(), now)
+		}
 	}
-	message := wire.NewBillingMessage(string(p.config.Version), frame.Action, frame.Payload, salt, now)
 	message.TransactionId, message.EndsTransaction = codec.ParseTransaction(frame)
 	if assignedID := codec.AssignTransactionID(frame); assignedID != "" && p.config.Version == codec.Version16 {
 		message.TransactionId, message.AssignsTransactionId = assignedID, true
 	}
-	return message
+	return message, notificationDigest
 }
 
 func (p *Proxy) repeatsFailedEntry(frame codec.Frame) bool {
@@ -108,8 +127,9 @@ func (e *entry) isRepeatedBy(frame codec.Frame) bool {
 	return e.state == entryFailed && e.message.Action == frame.Action && bytes.Equal(e.message.Payload, frame.Payload)
 }
 
-func (p *Proxy) addEntry(now time.Time, frame codec.Frame, isTransactional, isTriggered bool) {
-	q, message := &p.billing, p.newMessage(now, frame, isTransactional)
+func (p *Proxy) addEntry(now time.Time, frame codec.Frame, isMalformed, isTriggered bool) {
+	q := &p.billing
+	message, notificationDigest := p.newMessage(now, frame)
 	if q.lastDigest == string(message.Digest) {
 		p.reply(frame.Action, codec.NewResult(frame.ID, jsontext.Value(q.lastResult)))
 		q.isHolding = false
@@ -117,16 +137,19 @@ func (p *Proxy) addEntry(now time.Time, frame codec.Frame, isTransactional, isTr
 	}
 	for _, e := range q.entries {
 		if e.state != entryAnswered && (bytes.Equal(e.message.Digest, message.Digest) || e.isRepeatedBy(frame)) {
-			e.state, e.replyID, e.receivedAt = entryAwaited, frame.ID, now
+			e.state, e.replyID, e.receivedAt, e.isTriggered = entryAwaited, frame.ID, now, false
 			return
 		}
 	}
 	for _, e := range q.entries {
-		if e.state == entryFailed && isTransactional && !isTriggered {
+		if e.state == entryFailed && !e.isTriggered && IsTransactional(frame) && !isTriggered {
 			e.state, q.hasDropped = entryDropped, q.hasDropped || IsTransactional(getFrame(e.message))
 		}
 	}
-	q.entries = append(q.entries, &entry{message: message, replyID: frame.ID, receivedAt: now, isTriggered: isTriggered})
+	q.entries = append(q.entries, &entry{
+		message: message, replyID: frame.ID, receivedAt: now, notificationDigest: notificationDigest,
+		isTriggered: isTriggered, isMalformed: isMalformed, needsOutbox: isMalformed,
+	})
 }
 
 // IsRepetition reports whether frame is a billing message that the charger has sent before, as far as this gateway knows.
@@ -157,7 +180,7 @@ func (p *Proxy) stepEntries(now time.Time) {
 	q := &p.billing
 	for _, e := range q.entries {
 		hasWaited := func(delay time.Duration) bool { return p.timer.IsDue(now, e.receivedAt.Add(delay)) }
-		if e.state == entryAnswered && !e.isTriggered {
+		if e.state == entryAnswered {
 			continue
 		}
 		if !e.needsOutbox && (p.isFailing() || !p.isRegistered() || p.outbox.queue != nil && !p.outbox.allowsRelay(e.message) || hasWaited(p.getRelayTimeout(relayTimeout))) {
@@ -169,11 +192,10 @@ func (p *Proxy) stepEntries(now time.Time) {
 			continue
 		}
 		isInFlight := e.sent != nil && e.sent.outcome == nil
+		// Each connection triggers a sample, so closing it for one would repeat without end.
+		takesError := e.isTriggered || p.conditions.RepeatsAfterErrors && !q.hasDropped
 		switch q.isHolding = q.isHolding || !e.isTriggered; {
-		case e.isTriggered:
-			e.state = entryAnswered
-			p.reply(e.message.Action, codec.NewResult(e.replyID, codec.EmptyPayload))
-		case p.conditions.RepeatsAfterErrors && !q.hasDropped && (!isInFlight || hasWaited(HoldTimeout)):
+		case takesError && (!isInFlight || hasWaited(HoldTimeout)):
 			e.state = entryFailed
 			p.reply(e.message.Action, codec.NewError(e.replyID, "InternalError", "neither the CSMS nor the outbox has taken the message"))
 		case hasWaited(HoldTimeout):
@@ -182,7 +204,7 @@ func (p *Proxy) stepEntries(now time.Time) {
 	}
 	triggeredCount := 0
 	q.entries = slices.DeleteFunc(q.entries, func(e *entry) bool {
-		if e.isTriggered && e.state == entryAnswered {
+		if e.isTriggered && e.state == entryFailed {
 			triggeredCount++
 			return triggeredCount > maxTriggeredCount && !e.mayBeStored() && e.sent == nil
 		}
@@ -199,7 +221,7 @@ func (p *Proxy) selectEntry(now time.Time) *entry {
 	e := p.billing.entries[index]
 	isBeingAppended := p.outbox.command.GetAppendMessage() != nil && index == 0
 	// An entry that needs the outbox is sent only if that has failed.
-	if codec.Version(e.message.OcppVersion) != p.link.version || p.outbox.queue == nil || !p.outbox.allowsRelay(e.message) || isBeingAppended ||
+	if e.isMalformed || codec.Version(e.message.OcppVersion) != p.link.version || p.outbox.queue == nil || !p.outbox.allowsRelay(e.message) || isBeingAppended ||
 		e.needsOutbox && p.outbox.failure == nil || !e.retryAt.IsZero() && !p.timer.IsDue(now, e.retryAt) {
 		return nil
 	}
@@ -221,9 +243,11 @@ func (p *Proxy) sendEntry(now time.Time, e *entry) {
 
 // finishEntry takes the CSMS's reply to a direct relay, or nil.
 func (p *Proxy) finishEntry(now time.Time, e *entry, reply *codec.Frame) {
-	if !e.sent.isDelivered() {
+	if p.recordAuthorization(e.sent, false); !e.sent.isDelivered() {
 		if e.needsOutbox, e.retryAt = true, now.Add(ErrorDelay); reply != nil {
 			e.errorCount++
+		} else {
+			e.message.UnansweredMessageId = e.sent.message.GetAttemptID()
 		}
 		return
 	}
@@ -234,7 +258,7 @@ func (p *Proxy) finishEntry(now time.Time, e *entry, reply *codec.Frame) {
 	}
 	if !e.mayBeStored() {
 		p.removeEntry(e)
-		p.outbox.endAlias(e.message)
+		p.outbox.recordRelay(e.sent)
 	}
 }
 
@@ -248,6 +272,9 @@ func (p *Proxy) answerEntry(e *entry, result jsontext.Value) {
 	if e.state == entryAwaited {
 		p.reply(e.message.Action, codec.NewResult(e.replyID, result))
 		q.isHolding = q.isHolding && e.isTriggered
+		if e.notificationDigest != "" {
+			q.notifications = append(q.notifications[max(len(q.notifications)+1-maxNotificationCount, 0):], notification{e.notificationDigest, e.receivedAt})
+		}
 	}
 	if (e.state == entryAwaited && !e.isTriggered || e.state == entryFailed) && len(result) <= maxResultBytes {
 		q.lastDigest, q.lastResult = string(e.message.Digest), string(result)
@@ -266,6 +293,15 @@ func (p *Proxy) finishAppend(now time.Time, e *entry, receipt *wire.BillingRecei
 	if p.removeEntry(e); e.sent != nil {
 		p.delivery.early = append(p.delivery.early, e.sent)
 	}
+}
+
+// newAppend names the id of a direct relay that may still be carried out, because the outbox does not know of earlier errors.
+func (e *entry) newAppend() *wire.AppendBillingMessage {
+	message := e.message.CloneVT()
+	if e.sent != nil && e.sent.outcome == nil && e.errorCount > 0 {
+		message.UnansweredMessageId = e.sent.message.GetAttemptID()
+	}
+	return &wire.AppendBillingMessage{Message: message, BeginsAttempt: e.sent != nil}
 }
 
 // IsHoldingBilling reports whether a billing message stays in the charger, where it may block the charger's other calls.

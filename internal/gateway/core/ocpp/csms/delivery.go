@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -132,7 +131,9 @@ func (p *Proxy) isAttemptDue(now time.Time) bool {
 		return false
 	case len(d.early) > 0:
 		return true
-	case p.role == roleClosing || !p.isRegistered() || l.flight != nil || p.role == roleAttached && l.state != linkOpen && !l.isVersionRefused:
+	case p.role == roleClosing || !p.isRegistered() || l.flight != nil:
+		return false
+	case p.role == roleAttached && l.state != linkOpen && !l.isVersionRefused && !p.outbox.hasForeignAttempt(): // Only an attempt shows the end of that one.
 		return false
 	}
 	return d.retryAt.IsZero() || p.timer.IsDue(now, d.retryAt)
@@ -161,6 +162,8 @@ func (p *Proxy) beginAttempt(now time.Time, message *wire.BillingMessage) {
 		if a.sent, d.early = early[index], early[index+1:]; a.sent.outcome != nil {
 			p.concludeAttempt(now, a.sent.outcome)
 		}
+	case !codec.IsPayload(message.Payload):
+		p.concludeAttempt(now, &wire.FinishBillingAttempt{Outcome: outcomeRejected, ErrorCode: "MalformedPayload", ErrorDescription: "the payload is not a JSON object"})
 	case a.isProbe && (lacksID || !f.isRepeatingProbe && getKind(message) == f.failedKind):
 		a.outcome = &wire.FinishBillingAttempt{Sequence: message.Sequence, Outcome: outcomeNotSent}
 		f.probeAfter, f.isRepeatingProbe = max(f.probeAfter, message.Sequence), false
@@ -204,13 +207,9 @@ func (p *Proxy) sendAttempt(now time.Time) {
 	p.delivery.attempt.sent = p.transmit(now, p.delivery.attempt.message, p.finishStored)
 }
 
-// transmit repeats a message whose reply was lost under the same id. After an error the id changes, because OCPP-J
-// forbids its reuse, and a CSMS that recognizes it would repeat that error.
 func (p *Proxy) transmit(now time.Time, message *wire.BillingMessage, finish func(now time.Time, sent *transmission, reply *codec.Frame)) *transmission {
 	sent, frame := &transmission{message: message, sentAt: now}, translateMessage(message)
-	if message.RetryCount > 0 || message.FailureCount > 0 {
-		frame.ID += "-" + strconv.FormatUint(uint64(message.RetryCount), 36) + "-" + strconv.FormatUint(uint64(message.FailureCount), 36)
-	}
+	frame.ID = message.GetAttemptID()
 	p.sendCall(now, frame, billingReplyTimeout, func(now time.Time, reply *codec.Frame) {
 		sent.outcome = p.classifyReply(message, reply)
 		finish(now, sent, reply)
@@ -229,8 +228,9 @@ func (p *Proxy) classifyReply(message *wire.BillingMessage, reply *codec.Frame) 
 	case reply == nil:
 		return &wire.FinishBillingAttempt{Outcome: outcomeNoReply, ErrorDescription: "the CSMS has not replied"}
 	case reply.Type == codec.TypeResult:
-		outcome := &wire.FinishBillingAttempt{Outcome: outcomeDelivered}
-		if _, assignedID := codec.ParseAuthorization(*reply); message.AssignsTransactionId {
+		authorization, assignedID := parseAuthorization(getFrame(message), *reply)
+		outcome := &wire.FinishBillingAttempt{Outcome: outcomeDelivered, Authorization: authorization}
+		if message.AssignsTransactionId {
 			outcome.UpstreamTransactionId = assignedID
 		}
 		return outcome
@@ -246,11 +246,9 @@ func (p *Proxy) classifyReply(message *wire.BillingMessage, reply *codec.Frame) 
 	return outcome
 }
 
-// finishStored takes the reply to a message that the gateway has answered, or nil.
-func (p *Proxy) finishStored(now time.Time, sent *transmission, reply *codec.Frame) {
-	if reply != nil && codec.RefusesIDTag(*reply) && !sent.message.EndsTransaction && sent.message.TransactionId != "" {
-		p.output.RefusedTransactionIDs = append(p.output.RefusedTransactionIDs, sent.message.TransactionId)
-	}
+// finishStored follows the transmission of a message that the gateway has answered.
+func (p *Proxy) finishStored(now time.Time, sent *transmission, _ *codec.Frame) {
+	p.recordAuthorization(sent, true)
 	if a := p.delivery.attempt; a != nil && a.sent == sent {
 		p.concludeAttempt(now, sent.outcome)
 	}

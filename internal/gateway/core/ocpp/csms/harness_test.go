@@ -20,7 +20,7 @@ import (
 
 const tick = 100 * time.Millisecond
 
-// The reactions of the CSMS to a call, besides an error code.
+// The reactions of the CSMS to a call, besides an error code and the payload of a result.
 const (
 	accepts          = ""
 	closesConnection = "close"
@@ -223,6 +223,9 @@ func (w *world) receive(g *gateway, message []byte) {
 	}
 	if call.Action == "TransactionEvent" {
 		require.Equal(w.t, codec.Version201, g.version)
+	}
+	if strings.HasPrefix(reaction, "{") {
+		reaction, reply.Payload = accepts, []byte(reaction)
 	}
 	if isRecorded := reaction == accepts || reaction == closesConnection || reaction == ignoresCall; !isRecorded {
 		reply = codec.NewError(call.ID, reaction, "")

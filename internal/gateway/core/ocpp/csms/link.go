@@ -2,14 +2,19 @@ package csms
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
 
-// billingReplyTimeout is generous, because each repetition after it may be a duplicate.
-const billingReplyTimeout = 30 * time.Second
+const (
+	// billingReplyTimeout is generous, because each repetition after it may be a duplicate.
+	billingReplyTimeout = 30 * time.Second
+	// claimTimeout bounds the delay of the first dial while the outbox does not answer, or a call needs the CSMS.
+	claimTimeout = 2 * time.Second
+)
 
 type linkState int
 
@@ -24,6 +29,9 @@ type link struct {
 	state linkState
 	// version is that of the latest dial.
 	version codec.Version
+	// mayDial is set by stepFirstDial, which has waited since createdAt.
+	mayDial   bool
+	createdAt time.Time
 	// generation counts the changes of state.
 	generation int
 	// flight is the outstanding call, or nil.
@@ -52,10 +60,26 @@ func (p *Proxy) GetDialVersion() codec.Version {
 	if a := p.delivery.attempt; a != nil && a.isWaiting() {
 		return codec.Version(a.message.OcppVersion)
 	}
-	if p.role == roleAttached {
+	if p.role == roleAttached && p.link.mayDial {
 		return p.config.Version
 	}
 	return ""
+}
+
+// stepFirstDial lets the queue's previous holder finish its attempt. A CSMS keeps one connection for each charger, so a dial would cause a duplicate.
+func (p *Proxy) stepFirstDial(now time.Time) {
+	l := &p.link
+	if l.mayDial || p.role != roleAttached {
+		return
+	}
+	if l.createdAt.IsZero() {
+		l.createdAt = now
+	}
+	timeout := billingReplyTimeout
+	if p.outbox.queue == nil || slices.ContainsFunc(p.requests.pending, func(r *request) bool { return !isReport(r.frame.Action) }) {
+		timeout = claimTimeout
+	}
+	l.mayDial = p.KnowsQueue() || p.timer.IsDue(now, l.createdAt.Add(timeout))
 }
 
 // HandleLinkOpen follows a dial that has agreed on version.

@@ -34,7 +34,7 @@ type outbox struct {
 	// failure is that of the latest command, or nil. The next one waits until retryAt.
 	failure error
 	retryAt time.Time
-	// endedIDs are the aliases whose last message was relayed directly.
+	// endedIDs are the aliases and refusals that a direct relay has ended.
 	endedIDs []string
 }
 
@@ -67,13 +67,25 @@ func (o *outbox) findAlias(transactionID string) *wire.BillingAlias {
 	return nil
 }
 
-func (o *outbox) endAlias(delivered *wire.BillingMessage) {
-	if delivered.EndsTransaction && o.findAlias(delivered.TransactionId) != nil {
-		o.endedIDs = append(o.endedIDs, delivered.TransactionId)
+// recordRelay follows the delivery of a message that the outbox does not have.
+func (o *outbox) recordRelay(sent *transmission) {
+	id := sent.message.TransactionId
+	if sent.message.EndsTransaction && o.findAlias(id) != nil || sent.endsRefusal() && slices.Contains(o.queue.GetRefusedTransactionIds(), id) {
+		o.endedIDs = append(o.endedIDs, id)
 	}
 }
 
-// FindChargerTransactionID returns the id under which the charger knows a transaction of the CSMS.
+// hasForeignAttempt reports whether an earlier holder of the queue may still wait for a reply of the CSMS.
+func (o *outbox) hasForeignAttempt() bool {
+	return o.queue.GetAttempt() != nil && !o.queue.Attempt.Claim.EqualVT(o.queue.Holder)
+}
+
+// KnowsQueue reports whether the proxy has all that earlier connections have stored, such as the aliases.
+func (p *Proxy) KnowsQueue() bool {
+	return p.outbox.queue != nil && !p.outbox.hasForeignAttempt()
+}
+
+// FindChargerTransactionID returns the id under which the charger knows a transaction of the CSMS. It needs KnowsQueue.
 func (p *Proxy) FindChargerTransactionID(upstreamID string) string {
 	// The outbox may not have committed the CSMS's latest result yet.
 	if a := p.delivery.attempt; a != nil && a.sent != nil && upstreamID != "" && a.sent.outcome.GetUpstreamTransactionId() == upstreamID {
@@ -113,7 +125,7 @@ func (p *Proxy) sendNextCommand(now time.Time) {
 		return
 	case len(entries) > 0 && entries[0].needsOutbox:
 		e := entries[0]
-		command.Operation = &wire.BillingCommand_AppendMessage{AppendMessage: &wire.AppendBillingMessage{Message: e.message.CloneVT(), BeginsAttempt: e.sent != nil}}
+		command.Operation = &wire.BillingCommand_AppendMessage{AppendMessage: e.newAppend()}
 		o.appended, e.appendCount = e, e.appendCount+1
 	case len(o.endedIDs) > 0:
 		command.Operation = &wire.BillingCommand_EndTransaction{EndTransaction: &wire.EndBillingTransaction{TransactionId: o.endedIDs[0]}}

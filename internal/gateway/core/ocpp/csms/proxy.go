@@ -79,8 +79,6 @@ type Output struct {
 	ToCSMS  [][]byte
 	// Command, if not nil, lacks the charger's id and the claim. HandleCommandResult must follow it.
 	Command *wire.BillingCommand
-	// RefusedTransactionIDs are JSON. The CSMS has refused their id tags after the gateway had accepted them.
-	RefusedTransactionIDs []string
 	// Failure, if not nil, makes the caller close the charger's connection.
 	Failure error
 	// LinkFailure, if not nil, makes the caller close and reopen the connection to the CSMS.
@@ -113,6 +111,8 @@ type Proxy struct {
 	billing  billingQueue
 	outbox   outbox
 	delivery delivery
+	// refusedIDs are the refusals of this connection, which the outbox may lack.
+	refusedIDs []string
 	// lossWarning names the latest call that was given up, or is empty.
 	lossWarning string
 }
@@ -123,7 +123,9 @@ func NewProxy(config Config) *Proxy {
 	p.billing.lastDigest, p.billing.lastResult = config.History.lastDigest, config.History.lastResult
 	if dropped := config.History.dropped; dropped != nil {
 		for _, earlier := range *dropped {
-			p.billing.entries = append(p.billing.entries, &entry{message: earlier.message.CloneVT(), state: entryDropped, needsOutbox: true, appendCount: 1})
+			p.billing.entries = append(p.billing.entries, &entry{
+				message: earlier.message.CloneVT(), state: entryDropped, isMalformed: earlier.isMalformed, needsOutbox: true, appendCount: 1,
+			})
 		}
 	}
 	return p
@@ -136,13 +138,16 @@ func NewForwarder(queue *wire.BillingQueue) *Proxy {
 	return p
 }
 
-// HandleCall takes a CALL of the charger. isTriggered is set for a sample that only the gateway has asked for.
+// HandleCall takes a CALL of the charger, whose payload may not be JSON. isTriggered is set for a sample that the charger may not repeat.
 func (p *Proxy) HandleCall(now time.Time, frame codec.Frame, isTriggered bool) {
 	p.outbox.renewClaim()
 	// A CSMS may ask for reports before it accepts a boot, and takes nothing from the outbox until then.
-	if isTransactional := IsTransactional(frame); isTransactional || p.isNotification(frame) && p.isRegistered() {
-		p.addEntry(now, frame, isTransactional, isTriggered)
-	} else {
+	switch isMalformed := !codec.IsPayload(frame.Payload); {
+	case IsBilling(p.config.Version, frame) && (isMalformed || p.isRegistered() || IsTransactional(frame)):
+		p.addEntry(now, frame, isMalformed, isTriggered)
+	case isMalformed: // No CSMS could read it, and an error would make the charger repeat it.
+		p.reply(frame.Action, p.config.Version.NewStandaloneReply(frame))
+	default:
 		p.addRequest(now, frame)
 	}
 	count, byteCount := len(p.requests.pending)+len(p.billing.entries), 0
@@ -195,6 +200,7 @@ func (p *Proxy) Step(now time.Time, conditions Conditions) Output {
 	p.expireFlight(now)
 	p.answerRequests(now)
 	p.stepEntries(now)
+	p.stepFirstDial(now)
 	p.sendNextCall(now)
 	p.sendNextCommand(now)
 	p.switchVersion()

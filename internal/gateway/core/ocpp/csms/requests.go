@@ -219,6 +219,8 @@ func (p *Proxy) finishRequest(now time.Time, r *request, reply codec.Frame) {
 		p.answerRequest(r, reply)
 	case q.isSuperseded(r) || action == codec.ActionHeartbeat:
 	case reply.Type == codec.TypeError && isRejection(reply):
+		// Nobody repeats such a boot, so the billing messages would wait for it without end.
+		q.isBootRefused = q.isBootRefused && action != codec.ActionBoot
 		p.lossWarning = fmt.Sprintf("has given up a %s that the CSMS answers with %s", action, reply.ErrorCode)
 	case reply.Type == codec.TypeError:
 		r.failureCount++

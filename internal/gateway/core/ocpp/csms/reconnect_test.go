@@ -1,0 +1,149 @@
+package csms_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/store/recordclient/recordtest"
+)
+
+// newDrainingWorld returns a gateway that has just begun to deliver three samples.
+func newDrainingWorld(t *testing.T, replyDelay time.Duration) (*world, *gateway) {
+	w := newWorld(t)
+	w.isDown, w.replyDelay = true, replyDelay
+	g := w.connect(codec.Version16)
+	for index := range 3 {
+		w.sample(g, "5", index)
+	}
+	for w.isDown = false; len(w.received) == 0; {
+		w.advance(tick)
+	}
+	return w, g
+}
+
+func TestReconnectAtAnyStepOfADeliveryCausesNoDuplicate(t *testing.T) {
+	for _, replyDelay := range []time.Duration{time.Second, 20 * time.Second} {
+		for step := range time.Duration(30) {
+			w, g := newDrainingWorld(t, replyDelay)
+			w.advance(step * replyDelay / 10)
+			g.Detach()
+			w.connect(codec.Version16)
+			w.advance(2 * time.Minute)
+			require.Len(t, w.received, 3, "reply delay %v, step %d", replyDelay, step)
+		}
+	}
+}
+
+func TestAuthorizationWaitsOnlyBrieflyForTheQueue(t *testing.T) {
+	for _, fault := range []recordtest.Fault{recordtest.NoFault, recordtest.Unreachable} {
+		w, g := newDrainingWorld(t, 20*time.Second)
+		g.Detach()
+		w.store.SetFault(fault)
+		w.replyDelay = 0
+		w.requireResult(w.connect(codec.Version16), "Authorize", `{"idTag":"A"}`)
+	}
+}
+
+func TestRefusalLastsUntilTheCSMSAcceptsAnotherIDTag(t *testing.T) {
+	const event = `{"idToken":{"idToken":%q},"transactionInfo":{"transactionId":"5"}}`
+	for _, isQueued := range []bool{false, true} {
+		w := newWorld(t)
+		w.isDown, w.react = true, func(call codec.Frame) string {
+			if strings.Contains(string(call.Payload), `"A"`) {
+				return `{"idTokenInfo":{"status":"Blocked"}}`
+			}
+			return `{"idTokenInfo":{"status":"Accepted"}}`
+		}
+		g := w.connect(codec.Version201)
+		for _, idTag := range []string{"A", "B"} {
+			w.requireResult(g, "TransactionEvent", fmt.Sprintf(event, idTag))
+			w.isDown = false
+			w.advance(5 * time.Second)
+			require.Equal(t, idTag == "A", g.IsRefused(`"5"`))
+			g.kill()
+			w.isDown = isQueued
+			g = w.connect(codec.Version201)
+			require.Equal(t, idTag == "A", g.IsRefused(`"5"`))
+		}
+	}
+}
+
+func TestQueueIsDeliveredOnceTheRepeatedBootIsGivenUp(t *testing.T) {
+	w := newWorld(t)
+	w.isDown = true
+	g := w.connect(codec.Version16)
+	w.requireResult(g, "BootNotification", `{}`)
+	w.stop(g, "5")
+	w.isDown, w.react = false, failOnText("BootNotification", `{"status":"Pending","interval":5}`)
+	w.advance(3 * time.Second)
+	require.Equal(t, 1, w.countMessages(pending))
+	w.react = failOnText("BootNotification", "FormationViolation")
+	w.advance(10 * time.Second)
+	require.Zero(t, w.countMessages(pending))
+}
+
+func TestEqualNotificationsOfOneSecondAreNoRepetition(t *testing.T) {
+	const notification = `{"type":%q,"timestamp":"2030-03-01T12:00:00Z"}`
+	for _, isDown := range []bool{false, true} {
+		w := newWorld(t)
+		w.isDown = isDown
+		g := w.connect(codec.Version16)
+		for _, eventType := range []string{"A", "A", "B", "A", "C"} {
+			w.requireResult(g, "SecurityEventNotification", fmt.Sprintf(notification, eventType))
+		}
+		// The result has not reached the charger in time.
+		w.advance(20 * time.Second)
+		w.requireResult(g, "SecurityEventNotification", fmt.Sprintf(notification, "C"))
+		w.isDown = false
+		w.advance(5 * time.Second)
+		require.Len(t, w.accepted, 5)
+	}
+}
+
+// Each sequence of reactions ends with an acceptance. The CSMS has carried out each call without a reply.
+func TestAllCopiesThatTheCSMSCarriesOutHaveOneID(t *testing.T) {
+	reactions := []string{"InternalError", closesConnection, "FormationViolation"}
+	for _, fault := range []recordtest.Fault{recordtest.NoFault, recordtest.Unreachable} {
+		for number := range 81 {
+			sequence := []string{reactions[number%3], reactions[number/3%3], reactions[number/9%3], reactions[number/27]}
+			w, remaining := newWorld(t), sequence
+			w.react = func(call codec.Frame) (reaction string) {
+				if call.Action != "Heartbeat" && len(remaining) > 0 {
+					reaction, remaining = remaining[0], remaining[1:]
+				}
+				return reaction
+			}
+			g := w.connect(codec.Version16)
+			w.store.SetFault(fault)
+			w.send(g, "StopTransaction", `{"transactionId":5}`)
+			w.advance(7 * time.Second)
+			w.store.SetFault(recordtest.NoFault)
+			for range 5 {
+				w.advance(10 * time.Second)
+				w.retryRejected(g)
+			}
+			w.advance(time.Second)
+			require.Zero(t, w.countMessages(pending)+w.countMessages(rejected), sequence)
+			for _, call := range w.accepted {
+				require.Equal(t, w.accepted[0].ID, call.ID, sequence)
+			}
+		}
+	}
+}
+
+func TestCopyWhoseErrorTheCSMSRepeatsForItsIDIsRejected(t *testing.T) {
+	w := newWorld(t)
+	g := w.connect(codec.Version16)
+	w.reactOnce(closesConnection)
+	w.sample(g, "5", 0)
+	w.react = failOnText(w.received[0].ID+`"`, "InternalError")
+	w.stop(g, "5")
+	w.advance(3 * time.Minute)
+	require.Equal(t, []string{`{"transactionId":5,"index":0}`, `{"transactionId":5}`}, listPayloads(w.accepted))
+	require.True(t, w.store.ListMessages(rejected)[0].IsPossiblyDuplicated)
+}
