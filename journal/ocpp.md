@@ -155,14 +155,14 @@ A mark in the handover would be lost in the same restore. So each connection wit
 ### A model with two stack levels
 
 It has no free slot, and MicroOcpp's source shows that a failed write empties the slot of its purpose and level, whatever its id. So no order of writes is safe in both states.
-These options were reasoned through, and only the last was built:
+These options were reasoned through. `GetChargingProfiles` and the last were built:
 
 | Option | Verdict |
 |---|---|
 | A temporary guard with a new id at level 1 | It would pass the simulator, which deletes by id, and fail on MicroOcpp. |
 | A temporary `TxDefaultProfile` | The CSMS's transaction profiles override it, it replaces the CSMS's default at its level, and no reading of the station need show it. |
 | A guard of 0.1 A, so that a reading tells it from the lease | Firmware that rounds up to 6 A would charge under the guard. |
-| `GetChargingProfiles` | It answers the question, but only in 2.0.1. |
+| `GetChargingProfiles` | It answers the question, but only in 2.0.1, where [it is used](bugs/restore-rewrites-only-profile.md). |
 | No write until an admin decides | Every idle charger of such a model would stay at 0 A after each restore. |
 | The lease first | Chosen. A charging station gets 864 leases a day and a guard only after some reboots, so failing flash almost always deletes the lease. The fault now needs a failed write of the guard that the restore has lost. |
 

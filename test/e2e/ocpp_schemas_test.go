@@ -37,7 +37,8 @@ func TestEachMessageOfTheCodecIsValidByTheOfficialSchemas(t *testing.T) {
 		if version == codec.Version16 {
 			calls = append(calls, codec.NewSoftReset())
 		} else {
-			calls = append(calls, codec.NewTrigger(codec.ActionStatus, 1, 2), codec.NewTransactionQuery(transactionID), codec.NewQueueQuery())
+			calls = append(calls, codec.NewTrigger(codec.ActionStatus, 1, 2), codec.NewTransactionQuery(transactionID), codec.NewQueueQuery(),
+				codec.NewProfileQuery(codec.ClearCriteria{Purpose: codec.PurposeTransactionDefault, Level: new(int32(0))}))
 		}
 		for _, call := range calls {
 			lines = append(lines, fmt.Sprintf("%s %s req %s", version, call.Action, call.Payload))

@@ -27,6 +27,7 @@ type request struct {
 	Level     *int     `json:"stackLevel"`
 	Criteria  *request `json:"chargingProfileCriteria"`
 
+	RequestID        int            `json:"requestId"`
 	RequestedMessage string         `json:"requestedMessage"`
 	TransactionID    jsontext.Value `json:"transactionId"`
 	settingRequest
@@ -94,6 +95,8 @@ func (c *Charger) executeCall(now time.Time, frame codec.Frame, fields *request)
 		return newResult(`{"status":%q}`, status), err
 	case "ClearChargingProfile":
 		return newResult(`{"status":%q}`, c.clearProfiles(fields)), nil
+	case "GetChargingProfiles":
+		return newResult(`{"status":%q}`, c.reportProfiles(fields)), nil
 	case "GetCompositeSchedule":
 		schedule := fmt.Sprintf(`"duration":1,"chargingRateUnit":%q,"chargingSchedulePeriod":[{"startPeriod":0,"limit":%.0f}]`, c.getUnit(), c.findScheduledLimit(now))
 		return newResult(c.choose(`{"status":"Accepted","connectorId":0,"scheduleStart":%q,"chargingSchedule":{%s}}`,
@@ -150,6 +153,16 @@ func (c *Charger) clearProfiles(fields *request) (status string) {
 	if len(c.profiles) == previousCount {
 		return "Unknown"
 	}
+	return "Accepted"
+}
+
+// reportProfiles selects by the purpose and the level. Its report leaves out the profiles.
+func (c *Charger) reportProfiles(fields *request) (status string) {
+	selected := cmp.Or(fields.Profile201, &encodedProfile{})
+	if !slices.ContainsFunc(c.profiles, func(p profile) bool { return p.level == selected.Level && p.purpose == selected.Purpose }) {
+		return "NoProfiles"
+	}
+	c.queueCall("ReportChargingProfiles", false, `{"requestId":%d}`, fields.RequestID)
 	return "Accepted"
 }
 

@@ -36,6 +36,8 @@ type grantState struct {
 	guardMarkedAt       time.Time
 	// mayLackLease is that of the handover. One of the others is set once the charger has been asked for that level.
 	mayLackLease, hasTemporaryGuardLevel, lacksTemporaryGuardLevel bool
+	// profileQuery is nil unless that call of queryProfiles is unanswered.
+	profileQuery *call
 	// profileDoubtEpoch is that of the handover.
 	profileDoubtEpoch uint64
 	// mayHoldTemporaryGuard is set until there is evidence against one. isClearingTemporaryGuard is set while its clear is queued or unanswered.
@@ -144,7 +146,7 @@ func (s *Session) getGrantDelay(renewalWait time.Duration) time.Duration {
 func (s *Session) takeGrantCall(now time.Time) *call {
 	grant, form := s.grants.unsent, s.getForm()
 	form.LacksClock = s.clock.lacksClock
-	if s.grants.mayLackLease = s.grants.mayLackLease && grant.Ocpp.RequiresGuard; s.grants.mayLackLease && !s.grants.lacksTemporaryGuardLevel {
+	if s.grants.mayLackLease = s.grants.mayLackLease && grant.Ocpp.RequiresGuard; s.grants.mayLackLease && (!s.grants.lacksTemporaryGuardLevel || s.grants.profileQuery != nil) {
 		return s.newTemporaryGuardCall(grant)
 	}
 	if grant.Ocpp.RequiresGuard && s.grants.mayLackGuard() && !s.grants.mayLackLease {

@@ -59,7 +59,7 @@ func (s *Session) handleCall(now time.Time, frame codec.Frame) (isQueuedBilling 
 }
 
 func (s *Session) dispatchCall(now time.Time, frame codec.Frame, isTriggered bool) {
-	if s.proxy != nil {
+	if s.proxy != nil && !codec.AnswersProfileQuery(frame) {
 		s.proxy.HandleCall(now, frame, isTriggered)
 	} else {
 		s.replyToCharger(now, frame.Action, s.config.Version.NewStandaloneReply(frame))

@@ -17,6 +17,9 @@ import (
 // write of either could then leave it unlimited (O6).
 func (s *Session) newTemporaryGuardCall(grant *chargerpb.Grant) *call {
 	g := &s.grants
+	if g.profileQuery != nil {
+		return g.profileQuery
+	}
 	if !g.hasTemporaryGuardLevel {
 		read := s.newSettingRead(codec.SettingStackLevel, func(_ time.Time, value string, _ codec.Frame) {
 			highestLevel, _ := strconv.Atoi(value) // An unknown level counts as too low.
@@ -25,6 +28,9 @@ func (s *Session) newTemporaryGuardCall(grant *chargerpb.Grant) *call {
 			// writes of its lease for each of its guard, so the lease is far more likely to be the one that is missing.
 			g.lacksTemporaryGuardLevel = !g.hasTemporaryGuardLevel
 			g.mayLackLease = g.hasTemporaryGuardLevel || g.guardFailure == ""
+			if g.lacksTemporaryGuardLevel && g.mayLackLease && s.config.Version == codec.Version201 {
+				s.queryProfiles()
+			}
 		})
 		read.kind = profileCall // The grant must not overtake it.
 		return read
@@ -40,6 +46,22 @@ func (s *Session) newTemporaryGuardCall(grant *chargerpb.Grant) *call {
 			s.recordRefusal(now, grant, reply)
 		}
 	}}
+}
+
+// queryProfiles lets the guard go first at a station that reports the lease without it. Both answers
+// are needed, because some firmware has only one answer.
+func (s *Session) queryProfiles() {
+	g := &s.grants
+	query := func(level int32, expectedStatus string, next func()) {
+		g.profileQuery = &call{kind: profileCall, Call: codec.NewProfileQuery(s.selectLevel(level)), handleReply: func(_ time.Time, reply codec.Frame) {
+			if g.profileQuery = nil; reply.GetStatus() == expectedStatus {
+				next()
+			}
+		}}
+	}
+	query(profile.GuardLevel, "NoProfiles", func() {
+		query(profile.LeaseLevel, "Accepted", func() { g.mayLackLease, s.isStatusDue = false, true })
+	})
 }
 
 // clearEarlierTemporaryGuard is the part of a setup that removes one from before a change of the purpose.

@@ -152,3 +152,26 @@ func TestGuardFailureInABackupKeepsTheLeaseAtAModelWithTwoStackLevels(t *testing
 	h.reconnectAfterRestore(h.handover.GuardFailure)
 	h.requireLimit(0)
 }
+
+func TestRestoreLeavesAProfileAtAModelWithTwoStackLevelsThatReportsItsProfiles(t *testing.T) {
+	for name, failWrite := range map[string]func(h *harness){
+		"guard": (*harness).failGuardWrite,
+		"lease": func(h *harness) { h.charger.Fault = ocppcharger.FailsWrites; h.sendGrant(0, 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newProxyHarness(t, codec.Version201)
+			h.charger.Config.ReportedSettings = map[string]string{"ProfileStackLevel": "1"}
+			h.sendGrant(0, 0)
+			failWrite(h)
+			for range 3 {
+				h.reconnectAfterRestore("")
+				h.requireLimit(0)
+				require.NotContains(t, h.openUpstream(), "ReportChargingProfiles")
+			}
+			h.charger.Fault, h.interceptCall = ocppcharger.NoFault, nil
+			h.sendGrant(20, 6)
+			h.requireLimit(20)
+			h.requireGuard()
+		})
+	}
+}

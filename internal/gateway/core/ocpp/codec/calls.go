@@ -159,6 +159,26 @@ func NewTransactionQuery(transactionID string) Call {
 	}{toValue(transactionID)})
 }
 
+// profileQueryID is the requestId of NewProfileQuery. It is far from those that a CSMS counts up.
+const profileQueryID = "2000000000"
+
+// NewProfileQuery asks a station of OCPP 2.0.1 whether it has a profile with the purpose and the level of selected.
+// The status of the reply is Accepted or NoProfiles.
+func NewProfileQuery(selected ClearCriteria) Call {
+	return Call{
+		Action:  "GetChargingProfiles",
+		Payload: fmt.Appendf(nil, `{"requestId":%s,"chargingProfile":{"chargingProfilePurpose":%q,"stackLevel":%d}}`, profileQueryID, selected.Purpose, *selected.Level),
+	}
+}
+
+// AnswersProfileQuery reports whether call is the report that follows NewProfileQuery, for which no CSMS has asked.
+func AnswersProfileQuery(call Frame) bool {
+	var report struct {
+		RequestID Text `json:"requestId"`
+	}
+	return call.Action == "ReportChargingProfiles" && DecodeLeniently(call.Payload, &report) == nil && report.RequestID == profileQueryID
+}
+
 // DeniesTransaction reads the reply to NewTransactionQuery. It is false if that has no answer.
 func DeniesTransaction(reply Frame) bool {
 	var status struct {

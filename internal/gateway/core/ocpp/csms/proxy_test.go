@@ -133,6 +133,22 @@ func TestKnownFaultOfAProbeAtTheEndOfAnOutageOfTheCSMS(t *testing.T) {
 	knownbug.ExpectFailure(t, "a probe overtakes the first message", `accepted [{"transactionId":5} {"transactionId":5,"index":0}]`, failure)
 }
 
+func TestKnownFaultOfAReplyThatTheGatewayCannotRecord(t *testing.T) {
+	w, g := newDrainingWorld(t, time.Second)
+	g.client.Kill() // The gateway goes on, but is cut off from the outbox.
+	w.advance(2 * time.Second)
+	require.Nil(t, g.reply, "the gateway has had the reply")
+	w.replyDelay = 0
+	w.forward()
+	w.advance(time.Minute)
+	require.Equal(t, w.received[0].ID, w.store.ListMessages(duplicates)[0].MessageId)
+	var failure error
+	if len(w.received) != 3 {
+		failure = fmt.Errorf("the CSMS has received %d calls for 3 messages", len(w.received))
+	}
+	knownbug.ExpectFailure(t, "an unrecorded reply causes a duplicate", "received 4 calls", failure)
+}
+
 func TestCSMSThatAnswersNothingGetsNoFurtherDuplicates(t *testing.T) {
 	w := newWorld(t)
 	g := w.connect(codec.Version16)
