@@ -78,7 +78,7 @@ func (x *Site) GetLockId() []byte {
 	return nil
 }
 
-// SiteOutage is a time in which the store leader has not heard from the site to which a depot is delegated. It serves only status.
+// SiteOutage is a time in which the store leader has not heard from the site to which a depot is delegated. Totals count the depot as a fixed load meanwhile (D9).
 type SiteOutage struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	SinceUnixMicros int64                  `protobuf:"varint,1,opt,name=since_unix_micros,json=sinceUnixMicros,proto3" json:"since_unix_micros,omitempty"`
@@ -201,8 +201,10 @@ type Delegation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// That of the site. It is empty if a restore has lost it.
-	LockId        []byte      `protobuf:"bytes,2,opt,name=lock_id,json=lockId,proto3" json:"lock_id,omitempty"`
-	Outage        *SiteOutage `protobuf:"bytes,3,opt,name=outage,proto3" json:"outage,omitempty"`
+	LockId []byte      `protobuf:"bytes,2,opt,name=lock_id,json=lockId,proto3" json:"lock_id,omitempty"`
+	Outage *SiteOutage `protobuf:"bytes,3,opt,name=outage,proto3" json:"outage,omitempty"`
+	// The highest bounds of the configs that the depot has had since the site's last write, without the present one.
+	EarlierBounds *SiteBounds `protobuf:"bytes,4,opt,name=earlier_bounds,json=earlierBounds,proto3" json:"earlier_bounds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,6 +260,76 @@ func (x *Delegation) GetOutage() *SiteOutage {
 	return nil
 }
 
+func (x *Delegation) GetEarlierBounds() *SiteBounds {
+	if x != nil {
+		return x.EarlierBounds
+	}
+	return nil
+}
+
+// SiteBounds is the most that a site node grants to the chargers that it limits, on any phase of the root circuit.
+type SiteBounds struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What the rating and the offline limit leave beside max_base_load_amps.
+	RatedAmps   int32 `protobuf:"varint,1,opt,name=rated_amps,json=ratedAmps,proto3" json:"rated_amps,omitempty"`
+	OfflineAmps int32 `protobuf:"varint,2,opt,name=offline_amps,json=offlineAmps,proto3" json:"offline_amps,omitempty"`
+	// The time from the start of an outage until offline_amps holds (D4).
+	HoldSeconds   int32 `protobuf:"varint,3,opt,name=hold_seconds,json=holdSeconds,proto3" json:"hold_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SiteBounds) Reset() {
+	*x = SiteBounds{}
+	mi := &file_ampgrant_wire_v1_site_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteBounds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteBounds) ProtoMessage() {}
+
+func (x *SiteBounds) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_site_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteBounds.ProtoReflect.Descriptor instead.
+func (*SiteBounds) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_site_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SiteBounds) GetRatedAmps() int32 {
+	if x != nil {
+		return x.RatedAmps
+	}
+	return 0
+}
+
+func (x *SiteBounds) GetOfflineAmps() int32 {
+	if x != nil {
+		return x.OfflineAmps
+	}
+	return 0
+}
+
+func (x *SiteBounds) GetHoldSeconds() int32 {
+	if x != nil {
+		return x.HoldSeconds
+	}
+	return 0
+}
+
 var File_ampgrant_wire_v1_site_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_site_proto_rawDesc = "" +
@@ -273,12 +345,19 @@ const file_ampgrant_wire_v1_site_proto_rawDesc = "" +
 	"\vSiteContact\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x124\n" +
-	"\x06outage\x18\x03 \x01(\v2\x1c.ampgrant.wire.v1.SiteOutageR\x06outage\"q\n" +
+	"\x06outage\x18\x03 \x01(\v2\x1c.ampgrant.wire.v1.SiteOutageR\x06outage\"\xb6\x01\n" +
 	"\n" +
 	"Delegation\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\alock_id\x18\x02 \x01(\fR\x06lockId\x124\n" +
-	"\x06outage\x18\x03 \x01(\v2\x1c.ampgrant.wire.v1.SiteOutageR\x06outageB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
+	"\x06outage\x18\x03 \x01(\v2\x1c.ampgrant.wire.v1.SiteOutageR\x06outage\x12C\n" +
+	"\x0eearlier_bounds\x18\x04 \x01(\v2\x1c.ampgrant.wire.v1.SiteBoundsR\rearlierBounds\"q\n" +
+	"\n" +
+	"SiteBounds\x12\x1d\n" +
+	"\n" +
+	"rated_amps\x18\x01 \x01(\x05R\tratedAmps\x12!\n" +
+	"\foffline_amps\x18\x02 \x01(\x05R\vofflineAmps\x12!\n" +
+	"\fhold_seconds\x18\x03 \x01(\x05R\vholdSecondsB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
 
 var (
 	file_ampgrant_wire_v1_site_proto_rawDescOnce sync.Once
@@ -292,21 +371,23 @@ func file_ampgrant_wire_v1_site_proto_rawDescGZIP() []byte {
 	return file_ampgrant_wire_v1_site_proto_rawDescData
 }
 
-var file_ampgrant_wire_v1_site_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_ampgrant_wire_v1_site_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_ampgrant_wire_v1_site_proto_goTypes = []any{
 	(*Site)(nil),        // 0: ampgrant.wire.v1.Site
 	(*SiteOutage)(nil),  // 1: ampgrant.wire.v1.SiteOutage
 	(*SiteContact)(nil), // 2: ampgrant.wire.v1.SiteContact
 	(*Delegation)(nil),  // 3: ampgrant.wire.v1.Delegation
+	(*SiteBounds)(nil),  // 4: ampgrant.wire.v1.SiteBounds
 }
 var file_ampgrant_wire_v1_site_proto_depIdxs = []int32{
 	1, // 0: ampgrant.wire.v1.SiteContact.outage:type_name -> ampgrant.wire.v1.SiteOutage
 	1, // 1: ampgrant.wire.v1.Delegation.outage:type_name -> ampgrant.wire.v1.SiteOutage
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 2: ampgrant.wire.v1.Delegation.earlier_bounds:type_name -> ampgrant.wire.v1.SiteBounds
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_site_proto_init() }
@@ -320,7 +401,7 @@ func file_ampgrant_wire_v1_site_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_site_proto_rawDesc), len(file_ampgrant_wire_v1_site_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -85,6 +85,7 @@ func (m *Delegation) CloneVT() *Delegation {
 	r := new(Delegation)
 	r.Epoch = m.Epoch
 	r.Outage = m.Outage.CloneVT()
+	r.EarlierBounds = m.EarlierBounds.CloneVT()
 	if rhs := m.LockId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -98,6 +99,25 @@ func (m *Delegation) CloneVT() *Delegation {
 }
 
 func (m *Delegation) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *SiteBounds) CloneVT() *SiteBounds {
+	if m == nil {
+		return (*SiteBounds)(nil)
+	}
+	r := new(SiteBounds)
+	r.RatedAmps = m.RatedAmps
+	r.OfflineAmps = m.OfflineAmps
+	r.HoldSeconds = m.HoldSeconds
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *SiteBounds) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -185,11 +205,39 @@ func (this *Delegation) EqualVT(that *Delegation) bool {
 	if !this.Outage.EqualVT(that.Outage) {
 		return false
 	}
+	if !this.EarlierBounds.EqualVT(that.EarlierBounds) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Delegation) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Delegation)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *SiteBounds) EqualVT(that *SiteBounds) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.RatedAmps != that.RatedAmps {
+		return false
+	}
+	if this.OfflineAmps != that.OfflineAmps {
+		return false
+	}
+	if this.HoldSeconds != that.HoldSeconds {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *SiteBounds) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SiteBounds)
 	if !ok {
 		return false
 	}
@@ -370,6 +418,16 @@ func (m *Delegation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EarlierBounds != nil {
+		size, err := m.EarlierBounds.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.Outage != nil {
 		size, err := m.Outage.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -389,6 +447,54 @@ func (m *Delegation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Epoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *SiteBounds) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *SiteBounds) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SiteBounds) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HoldSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldSeconds))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.OfflineAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OfflineAmps))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.RatedAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RatedAmps))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -466,6 +572,29 @@ func (m *Delegation) SizeVT() (n int) {
 	if m.Outage != nil {
 		l = m.Outage.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.EarlierBounds != nil {
+		l = m.EarlierBounds.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *SiteBounds) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.RatedAmps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RatedAmps))
+	}
+	if m.OfflineAmps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OfflineAmps))
+	}
+	if m.HoldSeconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HoldSeconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -933,6 +1062,150 @@ func (m *Delegation) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierBounds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.EarlierBounds == nil {
+				m.EarlierBounds = &SiteBounds{}
+			}
+			if err := m.EarlierBounds.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *SiteBounds) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: SiteBounds: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: SiteBounds: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RatedAmps", wireType)
+			}
+			m.RatedAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RatedAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfflineAmps", wireType)
+			}
+			m.OfflineAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OfflineAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldSeconds", wireType)
+			}
+			m.HoldSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HoldSeconds |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

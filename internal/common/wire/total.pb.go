@@ -30,7 +30,7 @@ type BudgetReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Demand *DepotDemand           `protobuf:"bytes,1,opt,name=demand,proto3" json:"demand,omitempty"`
 	Usages []*BudgetUsage         `protobuf:"bytes,2,rep,name=usages,proto3" json:"usages,omitempty"`
-	// Set alone, by a site node that cannot measure its budgets. It withdraws its earlier reports as proof (D9).
+	// Set without usages, by a site node that cannot measure its budgets. It withdraws its earlier reports as proof (D9).
 	IsWithdrawal  bool `protobuf:"varint,3,opt,name=is_withdrawal,json=isWithdrawal,proto3" json:"is_withdrawal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -477,6 +477,8 @@ type Budget struct {
 	// What amps would be if no charging plan deferred current. It is absent while none does. A plan that went
 	// by amps would take its own deferral for a lack of capacity, and end it.
 	UndeferredAmps *int32 `protobuf:"varint,45,opt,name=undeferred_amps,json=undeferredAmps,proto3,oneof" json:"undeferred_amps,omitempty"`
+	// Absent unless reported_version is 0, and the depot's site node may still have an earlier budget.
+	OutdatedReport *OutdatedReport `protobuf:"bytes,46,opt,name=outdated_report,json=outdatedReport,proto3" json:"outdated_report,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -644,6 +646,77 @@ func (x *Budget) GetUndeferredAmps() int32 {
 	return 0
 }
 
+func (x *Budget) GetOutdatedReport() *OutdatedReport {
+	if x != nil {
+		return x.OutdatedReport
+	}
+	return nil
+}
+
+// OutdatedReport bounds the load of a site node that has not heard of an edit, or of a total's new schedule.
+type OutdatedReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What the site holds by the budgets that it may have.
+	HeldAmps int32 `protobuf:"varint,1,opt,name=held_amps,json=heldAmps,proto3" json:"held_amps,omitempty"`
+	// The most that edits have added to that load since.
+	AddedAmps int32 `protobuf:"varint,2,opt,name=added_amps,json=addedAmps,proto3" json:"added_amps,omitempty"`
+	// When the site ends those budgets.
+	EndUnixMicros int64 `protobuf:"varint,3,opt,name=end_unix_micros,json=endUnixMicros,proto3" json:"end_unix_micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutdatedReport) Reset() {
+	*x = OutdatedReport{}
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutdatedReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutdatedReport) ProtoMessage() {}
+
+func (x *OutdatedReport) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutdatedReport.ProtoReflect.Descriptor instead.
+func (*OutdatedReport) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *OutdatedReport) GetHeldAmps() int32 {
+	if x != nil {
+		return x.HeldAmps
+	}
+	return 0
+}
+
+func (x *OutdatedReport) GetAddedAmps() int32 {
+	if x != nil {
+		return x.AddedAmps
+	}
+	return 0
+}
+
+func (x *OutdatedReport) GetEndUnixMicros() int64 {
+	if x != nil {
+		return x.EndUnixMicros
+	}
+	return 0
+}
+
 type StoredTotals struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In rule id order.
@@ -656,7 +729,7 @@ type StoredTotals struct {
 
 func (x *StoredTotals) Reset() {
 	*x = StoredTotals{}
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +741,7 @@ func (x *StoredTotals) String() string {
 func (*StoredTotals) ProtoMessage() {}
 
 func (x *StoredTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +754,7 @@ func (x *StoredTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredTotals.ProtoReflect.Descriptor instead.
 func (*StoredTotals) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{5}
+	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoredTotals) GetTotals() []*StoredTotal {
@@ -718,7 +791,7 @@ type StoredTotal struct {
 
 func (x *StoredTotal) Reset() {
 	*x = StoredTotal{}
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +803,7 @@ func (x *StoredTotal) String() string {
 func (*StoredTotal) ProtoMessage() {}
 
 func (x *StoredTotal) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +816,7 @@ func (x *StoredTotal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredTotal.ProtoReflect.Descriptor instead.
 func (*StoredTotal) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{6}
+	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoredTotal) GetRuleId() string {
@@ -784,7 +857,7 @@ type DivisionInterval struct {
 
 func (x *DivisionInterval) Reset() {
 	*x = DivisionInterval{}
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +869,7 @@ func (x *DivisionInterval) String() string {
 func (*DivisionInterval) ProtoMessage() {}
 
 func (x *DivisionInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +882,7 @@ func (x *DivisionInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DivisionInterval.ProtoReflect.Descriptor instead.
 func (*DivisionInterval) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{7}
+	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DivisionInterval) GetStartUnixMicros() int64 {
@@ -855,7 +928,7 @@ type TotalStatus struct {
 
 func (x *TotalStatus) Reset() {
 	*x = TotalStatus{}
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +940,7 @@ func (x *TotalStatus) String() string {
 func (*TotalStatus) ProtoMessage() {}
 
 func (x *TotalStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +953,7 @@ func (x *TotalStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TotalStatus.ProtoReflect.Descriptor instead.
 func (*TotalStatus) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{8}
+	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TotalStatus) GetBudgets() []*Budget {
@@ -951,7 +1024,7 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\vis_estimate\x18\b \x01(\bR\n" +
 	"isEstimate\x12\x1d\n" +
 	"\n" +
-	"is_clamped\x18( \x01(\bR\tisClamped\"\xc8\x05\n" +
+	"is_clamped\x18( \x01(\bR\tisClamped\"\x93\x06\n" +
 	"\x06Budget\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x12\n" +
 	"\x04amps\x18\x02 \x01(\x05R\x04amps\x12\x18\n" +
@@ -975,8 +1048,14 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\x0eduplicate_amps\x18+ \x01(\x05R\rduplicateAmps\x12\x1f\n" +
 	"\vis_unproven\x18, \x01(\bR\n" +
 	"isUnproven\x12,\n" +
-	"\x0fundeferred_amps\x18- \x01(\x05H\x00R\x0eundeferredAmps\x88\x01\x01B\x12\n" +
-	"\x10_undeferred_amps\"\x9d\x01\n" +
+	"\x0fundeferred_amps\x18- \x01(\x05H\x00R\x0eundeferredAmps\x88\x01\x01\x12I\n" +
+	"\x0foutdated_report\x18. \x01(\v2 .ampgrant.wire.v1.OutdatedReportR\x0eoutdatedReportB\x12\n" +
+	"\x10_undeferred_amps\"t\n" +
+	"\x0eOutdatedReport\x12\x1b\n" +
+	"\theld_amps\x18\x01 \x01(\x05R\bheldAmps\x12\x1d\n" +
+	"\n" +
+	"added_amps\x18\x02 \x01(\x05R\taddedAmps\x12&\n" +
+	"\x0fend_unix_micros\x18\x03 \x01(\x03R\rendUnixMicros\"\x9d\x01\n" +
 	"\fStoredTotals\x125\n" +
 	"\x06totals\x18\x01 \x03(\v2\x1d.ampgrant.wire.v1.StoredTotalR\x06totals\x12.\n" +
 	"\x13divided_unix_micros\x18\x02 \x01(\x03R\x11dividedUnixMicros\x12&\n" +
@@ -1010,31 +1089,33 @@ func file_ampgrant_wire_v1_total_proto_rawDescGZIP() []byte {
 	return file_ampgrant_wire_v1_total_proto_rawDescData
 }
 
-var file_ampgrant_wire_v1_total_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_ampgrant_wire_v1_total_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_ampgrant_wire_v1_total_proto_goTypes = []any{
 	(*BudgetReport)(nil),     // 0: ampgrant.wire.v1.BudgetReport
 	(*DepotDemand)(nil),      // 1: ampgrant.wire.v1.DepotDemand
 	(*UndeferredDemand)(nil), // 2: ampgrant.wire.v1.UndeferredDemand
 	(*BudgetUsage)(nil),      // 3: ampgrant.wire.v1.BudgetUsage
 	(*Budget)(nil),           // 4: ampgrant.wire.v1.Budget
-	(*StoredTotals)(nil),     // 5: ampgrant.wire.v1.StoredTotals
-	(*StoredTotal)(nil),      // 6: ampgrant.wire.v1.StoredTotal
-	(*DivisionInterval)(nil), // 7: ampgrant.wire.v1.DivisionInterval
-	(*TotalStatus)(nil),      // 8: ampgrant.wire.v1.TotalStatus
+	(*OutdatedReport)(nil),   // 5: ampgrant.wire.v1.OutdatedReport
+	(*StoredTotals)(nil),     // 6: ampgrant.wire.v1.StoredTotals
+	(*StoredTotal)(nil),      // 7: ampgrant.wire.v1.StoredTotal
+	(*DivisionInterval)(nil), // 8: ampgrant.wire.v1.DivisionInterval
+	(*TotalStatus)(nil),      // 9: ampgrant.wire.v1.TotalStatus
 }
 var file_ampgrant_wire_v1_total_proto_depIdxs = []int32{
 	1, // 0: ampgrant.wire.v1.BudgetReport.demand:type_name -> ampgrant.wire.v1.DepotDemand
 	3, // 1: ampgrant.wire.v1.BudgetReport.usages:type_name -> ampgrant.wire.v1.BudgetUsage
 	2, // 2: ampgrant.wire.v1.DepotDemand.undeferred:type_name -> ampgrant.wire.v1.UndeferredDemand
-	6, // 3: ampgrant.wire.v1.StoredTotals.totals:type_name -> ampgrant.wire.v1.StoredTotal
-	4, // 4: ampgrant.wire.v1.StoredTotal.budgets:type_name -> ampgrant.wire.v1.Budget
-	7, // 5: ampgrant.wire.v1.StoredTotal.intervals:type_name -> ampgrant.wire.v1.DivisionInterval
-	4, // 6: ampgrant.wire.v1.TotalStatus.budgets:type_name -> ampgrant.wire.v1.Budget
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	5, // 3: ampgrant.wire.v1.Budget.outdated_report:type_name -> ampgrant.wire.v1.OutdatedReport
+	7, // 4: ampgrant.wire.v1.StoredTotals.totals:type_name -> ampgrant.wire.v1.StoredTotal
+	4, // 5: ampgrant.wire.v1.StoredTotal.budgets:type_name -> ampgrant.wire.v1.Budget
+	8, // 6: ampgrant.wire.v1.StoredTotal.intervals:type_name -> ampgrant.wire.v1.DivisionInterval
+	4, // 7: ampgrant.wire.v1.TotalStatus.budgets:type_name -> ampgrant.wire.v1.Budget
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_total_proto_init() }
@@ -1050,7 +1131,7 @@ func file_ampgrant_wire_v1_total_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_total_proto_rawDesc), len(file_ampgrant_wire_v1_total_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

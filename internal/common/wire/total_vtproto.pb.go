@@ -145,6 +145,7 @@ func (m *Budget) CloneVT() *Budget {
 	r.HeldInBackup = m.HeldInBackup
 	r.DuplicateAmps = m.DuplicateAmps
 	r.IsUnproven = m.IsUnproven
+	r.OutdatedReport = m.OutdatedReport.CloneVT()
 	if rhs := m.UndeferredAmps; rhs != nil {
 		tmpVal := *rhs
 		r.UndeferredAmps = &tmpVal
@@ -157,6 +158,25 @@ func (m *Budget) CloneVT() *Budget {
 }
 
 func (m *Budget) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *OutdatedReport) CloneVT() *OutdatedReport {
+	if m == nil {
+		return (*OutdatedReport)(nil)
+	}
+	r := new(OutdatedReport)
+	r.HeldAmps = m.HeldAmps
+	r.AddedAmps = m.AddedAmps
+	r.EndUnixMicros = m.EndUnixMicros
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *OutdatedReport) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -496,11 +516,39 @@ func (this *Budget) EqualVT(that *Budget) bool {
 	if p, q := this.UndeferredAmps, that.UndeferredAmps; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if !this.OutdatedReport.EqualVT(that.OutdatedReport) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Budget) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Budget)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *OutdatedReport) EqualVT(that *OutdatedReport) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.HeldAmps != that.HeldAmps {
+		return false
+	}
+	if this.AddedAmps != that.AddedAmps {
+		return false
+	}
+	if this.EndUnixMicros != that.EndUnixMicros {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *OutdatedReport) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*OutdatedReport)
 	if !ok {
 		return false
 	}
@@ -1019,6 +1067,18 @@ func (m *Budget) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OutdatedReport != nil {
+		size, err := m.OutdatedReport.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.UndeferredAmps != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.UndeferredAmps))
 		i--
@@ -1153,6 +1213,54 @@ func (m *Budget) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DepotId)))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *OutdatedReport) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *OutdatedReport) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *OutdatedReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EndUnixMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndUnixMicros))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.AddedAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AddedAmps))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.HeldAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldAmps))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -1614,6 +1722,29 @@ func (m *Budget) SizeVT() (n int) {
 	}
 	if m.UndeferredAmps != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.UndeferredAmps))
+	}
+	if m.OutdatedReport != nil {
+		l = m.OutdatedReport.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *OutdatedReport) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.HeldAmps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeldAmps))
+	}
+	if m.AddedAmps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AddedAmps))
+	}
+	if m.EndUnixMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndUnixMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2965,6 +3096,150 @@ func (m *Budget) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UndeferredAmps = &v
+		case 46:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutdatedReport", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.OutdatedReport == nil {
+				m.OutdatedReport = &OutdatedReport{}
+			}
+			if err := m.OutdatedReport.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *OutdatedReport) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: OutdatedReport: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: OutdatedReport: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldAmps", wireType)
+			}
+			m.HeldAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddedAmps", wireType)
+			}
+			m.AddedAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AddedAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndUnixMicros", wireType)
+			}
+			m.EndUnixMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EndUnixMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
