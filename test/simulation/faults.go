@@ -69,6 +69,7 @@ func (w *world) listActions() []action {
 	addIf(w.HasOCPP, ocppActions)
 	addIf(w.HasMeters, meterActions)
 	addIf(w.HasTotals, totalActions)
+	addIf(w.options.HasChangingTotals, changingTotalActions)
 	addIf(w.HasOverdraw, overdrawActions)
 	addIf(w.options.HasOfflineLimits, offlineActions)
 	addIf(w.options.HasSites, siteActions)

@@ -5,6 +5,7 @@ import "strings"
 const (
 	sitesFile         = "internal/store/core/state/sites.go"
 	siteWritesFile    = "internal/store/core/totals/sites.go"
+	offlineSitesFile  = "internal/store/core/totals/offline_sites.go"
 	siteAuthorityFile = "internal/controller/core/authority/site.go"
 	siteWriterFile    = "internal/controller/core/authority/site_writer.go"
 	siteClockFile     = "internal/controller/core/storeclock/site.go"
@@ -14,10 +15,11 @@ const (
 )
 
 var (
-	selectSite       = []string{"-run", "^TestSiteSchedules$"}
-	selectSiteOutage = []string{"-run", "^TestSiteOutageSchedules$"}
-	selectNewVehicle = []string{"-run", "^TestEndOfAnOutageStopsNoNewVehicle$"}
-	selectVacancy    = []string{"-run", "^TestDepartureInAnOutageFreesItsShareInOCPP201$"}
+	selectSite         = []string{"-run", "^TestSiteSchedules$"}
+	selectSiteOutage   = []string{"-run", "^TestSiteOutageSchedules$"}
+	selectOfflineTotal = []string{"-run", "^TestReachableDepotSharesWhatAnOfflineSiteLeaves$"}
+	selectNewVehicle   = []string{"-run", "^TestEndOfAnOutageStopsNoNewVehicle$"}
+	selectVacancy      = []string{"-run", "^TestDepartureInAnOutageFreesItsShareInOCPP201$"}
 )
 
 func selectSiteSequence(name string) []string {
@@ -77,6 +79,21 @@ var siteMutations = []directedMutation{
 	}}},
 	{selectSiteSequence("total that is extended in an outage"), mutation{"D9 budget of a silent site takes a changed schedule", []edit{
 		{"internal/store/core/totals/totals.go", " && (hasSameSchedule || depot.Delegation == nil)", ""},
+	}}},
+	{selectOfflineTotal, mutation{"D9 offline site counts as one that can be cut", []edit{
+		{totalsDivideFile, "case depot.isOffline:", "case false:"},
+	}}},
+	{selectOfflineTotal, mutation{"D9 outdated budget of a site never ends", []edit{
+		{offlineSitesFile, "report.EndUnixMicros == rulebook.Never ||", "true ||"},
+	}}},
+	{selectOfflineTotal, mutation{"P8 offline site counts at its rating for ever", []edit{
+		{offlineSitesFile, "grantedAmps = bounds.OfflineAmps", ""},
+	}}},
+	{selectOfflineTotal, mutation{"P8 new end of a total voids the budget of an offline site", []edit{
+		{offlineSitesFile, "budget.OutdatedReport = getOutdatedReport(old)", ""},
+	}}},
+	{[]string{"-run", "^TestScheduledTotalGivesASiteItsOfflineCurrent$"}, mutation{"P8 scheduled total goes by the fallbacks of a site", []edit{
+		{"internal/controller/core/layout/offline.go", " && !l.HasSite {", " {"},
 	}}},
 	{selectSite, mutation{"D10 site starts no cap without the store", []edit{
 		{siteScheduleFile, "started = append(started, rule)", ""},
@@ -153,7 +170,7 @@ var siteMutations = []directedMutation{
 		{siteAuthorityFile, "c.account.GetSettledExposureAfter(", "c.account.GetExposureAfter("},
 	}}},
 	{[]string{"-run", "^TestNewTotalStopsNoVehicleForADelegatedFallback$"}, mutation{"P8 new total stops vehicles for a delegated fallback", []edit{
-		{"internal/store/core/totals/demand.go", "if r.IsDelegated && !r.IsOverdrawing {", "if false {"},
+		{"internal/store/core/totals/demand.go", "if r.IsDelegated && !r.IsOverdrawing &&", "if false &&"},
 	}}},
 	{selectVacancy, mutation{"P4 blocked OCPP charger is not asked for its vehicles", []edit{
 		{"internal/gateway/core/ocpp/demand.go", "case polled == occupancyVacant:", "case false:"},

@@ -282,7 +282,7 @@ func applyOrder(allowed *limits, loads []load) limits {
 func (w *world) capDeferredVehicles(allowed *limits) {
 	present := w.getPresentOrder()
 	for _, d := range w.listAllDevices() {
-		if planned, c := present[d.slot.index], &allowed.chargers[d.slot.index]; d.isActive() && d.demand.MaxAmps > 0 && planned.rank > 0 && planned.steadyAmps == 0 && c.priority <= 0 {
+		if planned, c := present[d.slot.index], &allowed.chargers[d.slot.index]; d.isActive() && d.demand.MaxAmps > 0 && planned.rank > 0 && planned.steadyAmps == 0 && c.priority <= 0 && !c.isAtSite {
 			c.capAmps = min(c.capAmps, max(planned.ceilingAmps, planned.getProtectedAmps(c, d.demand)))
 		}
 	}

@@ -31,6 +31,8 @@ type Options struct {
 	HasOfflineLimits bool
 	// HasSites gives most depots a site node. It needs HasOfflineLimits.
 	HasSites bool
+	// HasChangingTotals often moves the end of a total. It needs Features.HasTotals, and no seed draws it either.
+	HasChangingTotals bool
 	// HasDepartures gives most chargers a departure, and some depots an objective. No seed draws it either.
 	HasDepartures bool
 	// HasSlowMeters gives most meters a period of up to a minute, and has failed ones send an error code. No seed draws it either.
@@ -112,6 +114,7 @@ type world struct {
 	editedSite
 	plannedSite
 	siteNodes
+	siteReserves
 	options    Options
 	statistics Statistics
 	oracle     *oracle
@@ -160,6 +163,9 @@ func Run(options Options) (statistics Statistics, violation *Violation) {
 	}
 	for index := range w.getSiteCount() {
 		w.startSite(index)
+	}
+	if options.HasSites {
+		w.scheduleSiteContacts(map[string]siteContact{})
 	}
 	w.createSite()
 	if options.Sequence != "" {

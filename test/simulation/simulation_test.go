@@ -57,6 +57,8 @@ var testOptions = map[string]Options{
 	"TestSiteMeterSchedules":  {HasSites: true, HasOfflineLimits: true, HasLeaseOverload: true, Features: Features{HasMeters: true}},
 	"TestSitePlanSchedules":   {HasSites: true, HasOfflineLimits: true, HasDepartures: true},
 
+	"TestSiteChangingTotalSchedules": {HasSites: true, HasOfflineLimits: true, HasChangingTotals: true, Features: Features{HasTotals: true}},
+
 	"TestOfflineSchedules":     {HasOfflineLimits: true},
 	"TestOfflineEditSchedules": {HasOfflineLimits: true, Features: Features{HasEdits: true}},
 	"TestOfflineOCPPSchedules": {HasOfflineLimits: true, Features: Features{HasOCPP: true}},

@@ -22,8 +22,6 @@ type siteNodes struct {
 	replacedSites       []*controller
 	// clockCorrectedAt is the time of the latest jump of the store's clock, or 0.
 	clockCorrectedAt time.Duration
-	// siteSilentAt is the latest time at which isSiteSilent held for each depot.
-	siteSilentAt [maxDepotCount]time.Duration
 	// forbidsSiteWithdrawals reports a withdrawal of secured after a closure (D10), which is a known fault.
 	forbidsSiteWithdrawals bool
 }

@@ -53,10 +53,8 @@ func (o *oracle) observeOverdrawAtSite(d *device) {
 
 // checkSiteLimits runs after every event. One lease after a site's latest confirmation, its chargers are within the offline limits (D4).
 func (o *oracle) checkSiteLimits() {
+	o.observeSiteReserves()
 	for depotIndex := range o.site.depots {
-		if o.isSiteSilent(depotIndex) {
-			o.siteSilentAt[depotIndex] = o.now
-		}
 		depot, lease := o.findSoleSite(depotIndex)
 		if depot != nil && depot.confirmedAt < o.clockCorrectedAt && o.now-depot.confirmedAt > minLocalPhaseDelay {
 			o.withdrawEndingCaps(depotIndex)
@@ -116,19 +114,6 @@ func (o *oracle) isSiteSilent(depotIndex int) bool {
 	}
 	c, _ := o.getSite(depotIndex)
 	return c.isStopped || len(c.owned) == 0 || o.now-c.owned[0].confirmedAt > minLocalPhaseDelay
-}
-
-// sharesTotalWithSilentSite reports whether a site may have held a budget that it did not need, of a total that covers depotIndex too (D9).
-func (p *pauseInputs) sharesTotalWithSilentSite(installed *wiring, activeRules []*wire.Rule, depotIndex int) bool {
-	for silentIndex := range installed.depots {
-		isShared := func(rule *wire.Rule) bool {
-			return installed.isUnderTotal(depotIndex, rule) && installed.isUnderTotal(silentIndex, rule)
-		}
-		if silentIndex != depotIndex && p.siteSilentAt[silentIndex] > max(p.start, 0) && slices.ContainsFunc(activeRules, isShared) {
-			return true
-		}
-	}
-	return false
 }
 
 // findSoleSite returns the epoch of a site that has sent the latest grant to any charger of a physical site, or nil.

@@ -241,8 +241,8 @@ func (p *pauseInputs) lacksRoom() bool {
 	for installed, activeRules := range p.listRuleChoices {
 		for baseLoad := range p.listBaseLoadChoices(p.start, !p.isPromptSince(p.start)) {
 			allowed := p.site.computeLimits(installed, activeRules, baseLoad, highestBaseLoad)
-			// These two depend on the totals, which allowed lacks.
-			if mayExhaustTotal(installed, activeRules, &allowed, highestBaseLoad, choices, depotIndex) || p.sharesTotalWithSilentSite(installed, activeRules, depotIndex) {
+			// This depends on the totals, which allowed lacks.
+			if p.mayExhaustTotal(installed, activeRules, &allowed, highestBaseLoad, choices, depotIndex) {
 				return true
 			}
 			if isTried[allowed] {

@@ -30,6 +30,7 @@ var sweepPercents = map[string]uint64{
 	"TestSlowMeterSchedules": 2, "TestLeaseOverloadSchedules": 2, "TestLeaseOverloadOCPPSchedules": 2, "TestLeaseOverloadOfflineSchedules": 2,
 	"TestPlanSchedules": 10, "TestPlanTotalSchedules": 2, "TestPlanOfflineSchedules": 2,
 	"TestSiteSchedules": 10, "TestSiteOutageSchedules": 2, "TestSiteOCPPSchedules": 2, "TestSiteTotalSchedules": 2, "TestSiteEditSchedules": 3, "TestSitePlanSchedules": 1, "TestSiteMeterSchedules": 2,
+	"TestSiteChangingTotalSchedules": 2,
 }
 
 func TestSweep(t *testing.T) {

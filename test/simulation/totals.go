@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
@@ -32,6 +34,8 @@ type total struct {
 	// polledCommitCount is the store's count when the status was last read.
 	polledCommitCount int
 	loggedBudgets     string
+	// inheritedUntilMicros is 0, or the end of the earlier schedule under which enforcedAmps was reported.
+	inheritedUntilMicros int64
 }
 
 func getTotalAmps(rule *wire.Rule) int32 {
@@ -97,13 +101,13 @@ func (o *oracle) updateTotals() {
 		}
 		o.totals = append(o.totals, t)
 		if index := slices.IndexFunc(previous, func(old *total) bool { return old.rule.Id == rule.Id }); index >= 0 {
-			t.inherit(previous[index])
+			t.inherit(previous[index], o.store.readWallClock())
 		}
 	}
 }
 
-// inherit keeps what was reported of old, unless a site has joined or the schedule has changed.
-func (t *total) inherit(old *total) {
+// inherit keeps what was reported of old, unless a site has joined. Under another schedule, that lasts only while both are active.
+func (t *total) inherit(old *total, nowMicros int64) {
 	for index, isCovered := range t.coversSite {
 		if isCovered && !old.coversSite[index] {
 			return
@@ -111,6 +115,11 @@ func (t *total) inherit(old *total) {
 	}
 	if t.rule == old.rule || !hasSchedule(t.rule) && !hasSchedule(old.rule) {
 		t.promise.inherit(&old.promise)
+		t.inheritedUntilMicros = old.inheritedUntilMicros
+	} else if isActiveAt(old.rule, nowMicros) && isActiveAt(t.rule, nowMicros) {
+		t.promise.inherit(&old.promise)
+		t.capSchedule = capSchedule{isActive: true, phaseStartMicros: nowMicros, nextChangeMicros: findNextChange(t.rule, nowMicros), phaseStartedAt: old.phaseStartedAt}
+		t.inheritedUntilMicros = min(findNextChange(old.rule, nowMicros), cmp.Or(old.inheritedUntilMicros, rules.Never))
 	}
 }
 
@@ -120,7 +129,10 @@ func (s *store) readTotal(ruleID string) *wire.TotalStatus {
 
 // pollTotal takes the store's word, once the store is in the same phase as the oracle.
 func (o *oracle) pollTotal(t *total) {
-	isReported := t.isActive && t.enforcedAmps == t.savedAmps || !t.isActive && t.secured != nil
+	if t.inheritedUntilMicros != 0 && (o.store.readWallClock() >= t.inheritedUntilMicros || o.store.hasClockJumped) {
+		t.enforcedAmps, t.inheritedUntilMicros = unlimitedAmps, 0
+	}
+	isReported := t.isActive && t.enforcedAmps == t.savedAmps && t.inheritedUntilMicros == 0 || !t.isActive && t.secured != nil
 	if isReported || t.polledCommitCount == o.store.commitCount || t.isScheduled() && (o.store.hasUnnoticedJump || !o.isStoreInPhase(&t.promise)) {
 		return
 	}
@@ -132,7 +144,7 @@ func (o *oracle) pollTotal(t *total) {
 	switch status := o.store.readTotal(t.rule.Id); {
 	case t.isActive && status.GetIsEnforced():
 		o.logf(o.store, "reports %s enforced at %d A", t.name, t.savedAmps)
-		t.enforcedAmps, t.reportedRevision = t.savedAmps, t.rule.Version
+		t.enforcedAmps, t.reportedRevision, t.inheritedUntilMicros = t.savedAmps, t.rule.Version, 0
 		o.statistics.EnforcedTotalCount++
 	case !t.isActive && status.GetIsSecured():
 		o.recordSecured(&t.promise, o.store, t.rule.Version, o.now)
@@ -188,7 +200,7 @@ func (o *oracle) checkTotal(t *total, sums, baseLoad *circuitAmps) {
 
 // mayExhaustTotal reports whether a total above a site may have no room for the base loads,
 // the fixed loads and all vehicles' minimums. Otherwise its budgets must leave room for them.
-func mayExhaustTotal(installed *wiring, activeRules []*wire.Rule, allowed *limits, baseLoad *circuitAmps, choices [][]load, depotIndex int) bool {
+func (p *pauseInputs) mayExhaustTotal(installed *wiring, activeRules []*wire.Rule, allowed *limits, baseLoad *circuitAmps, choices [][]load, depotIndex int) bool {
 	return slices.ContainsFunc(activeRules, func(rule *wire.Rule) bool {
 		if !installed.isUnderTotal(depotIndex, rule) {
 			return false
@@ -211,7 +223,7 @@ func mayExhaustTotal(installed *wiring, activeRules []*wire.Rule, allowed *limit
 		var neededAmps int32
 		for index := range installed.depots {
 			if installed.isUnderTotal(index, rule) || installed.isDeleted[index] {
-				neededAmps += getRootLoad(index, &sums, baseLoad)
+				neededAmps += max(getRootLoad(index, &sums, baseLoad), p.getSiteReserve(rule.Id, index))
 			}
 		}
 		return neededAmps > getTotalAmps(rule)

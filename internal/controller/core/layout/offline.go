@@ -35,6 +35,7 @@ func (l *Layout) GetLeastStandbyAmps(charger int) unit.Amps {
 }
 
 // ListHighestFallbacks returns a fallback for each charger, such that together they exhaust the offline limits beside baseLoad.
+// A site node grants lower ones, but uses that current in an outage all the same.
 func (l *Layout) ListHighestFallbacks(baseLoad Counters) []unit.Amps {
 	fallbacks, free := make([]unit.Amps, len(l.Chargers)), l.NewCounters()
 	for counter, amps := range l.OfflineLimits {
@@ -42,7 +43,7 @@ func (l *Layout) ListHighestFallbacks(baseLoad Counters) []unit.Amps {
 	}
 	for index := range l.Chargers {
 		config := &l.Chargers[index]
-		if fallbacks[index] = config.FallbackAmps; !config.HasDynamicFallback {
+		if fallbacks[index] = config.FallbackAmps; !config.HasDynamicFallback && !l.HasSite {
 			continue
 		}
 		fallbacks[index] = config.MaxAmps

@@ -65,7 +65,7 @@ func (r *Reconciler) reportBudgets(now unit.Instant, hasRisen bool) {
 	}
 	// A site's own phases are not the store's, so it cannot report. A write may yet tell the store of a load that its last report lacks (D9).
 	if r.site.phases != nil {
-		r.setBudgetReport(withdrawalReport)
+		r.withdrawBudgetReport()
 		return
 	}
 	hasJumped := r.clock.GetJumpSum() != t.reportedJumpSum
@@ -97,7 +97,10 @@ func (r *Reconciler) reportBudgets(now unit.Instant, hasRisen bool) {
 	r.setBudgetReport(latest)
 }
 
-var withdrawalReport = &wire.BudgetReport{IsWithdrawal: true}
+// withdrawBudgetReport repeats the latest demand, which a store before version 6 would otherwise forget.
+func (r *Reconciler) withdrawBudgetReport() {
+	r.setBudgetReport(&wire.BudgetReport{IsWithdrawal: true, Demand: r.totals.report.GetDemand()})
+}
 
 func (r *Reconciler) setBudgetReport(latest *wire.BudgetReport) {
 	if t := &r.totals; !t.report.EqualVT(latest) {

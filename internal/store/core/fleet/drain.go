@@ -135,14 +135,17 @@ func (f *Fleet) FillSlots(rebuild DepotRebuild, movable map[string]MovableRecord
 			f.Host.LowerDuplicateAmps(target.Depot, rebuild.DrainingRecords[index].Record.GetPinnedAmps(), f.Host.GetRevision())
 		}
 	}
-	hasAddedCurrent, previousBaseLoadAmps := target.moveSumCeilings(records, f.Host.GetUnixMicros()), target.Depot.Loads.BaseLoadAmps
+	addedAmps, previousBaseLoadAmps := target.moveSumCeilings(records, f.Host.GetUnixMicros()), target.Depot.Loads.BaseLoadAmps
 	if d := target.Depot; d.Delegation != nil && d.Summary != nil && d.Summary.TimeZone != target.Config.GetTimeZone() {
 		f.Host.RenewSiteBudgets(d)
 	}
+	if !f.IsReplaying(migrate.ReachableOfflineSites) {
+		target.Depot.SetEarlierSiteBounds(target.Depot.GetSiteBounds())
+	}
 	target.SaveLayout()
 	target.Depot.SetRecords(records)
-	if (hasAddedCurrent || target.Depot.Loads.BaseLoadAmps > previousBaseLoadAmps) && !f.IsReplaying(migrate.FirstDivision) {
-		f.Host.ForgetDepotReports(target.Depot.ID)
+	if addedAmps += max(target.Depot.Loads.BaseLoadAmps-previousBaseLoadAmps, 0); addedAmps > 0 && !f.IsReplaying(migrate.FirstDivision) {
+		f.Host.ForgetEditedReports(target.Depot, addedAmps)
 	}
 }
 

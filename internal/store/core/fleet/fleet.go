@@ -43,8 +43,8 @@ type Host interface {
 	LowerDuplicateAmps(depot *Depot, freedAmps int32, revision uint64)
 	// RenewSiteBudgets follows a change of the slots of depot.
 	RenewSiteBudgets(depot *Depot)
-	// ForgetDepotReports follows an edit after which the depot may draw more than it has reported.
-	ForgetDepotReports(depotID string)
+	// ForgetEditedReports follows an edit after which depot may draw up to addedAmps more than it has reported.
+	ForgetEditedReports(depot *Depot, addedAmps int32)
 }
 
 // New returns a Fleet without depots or a Host.

@@ -184,6 +184,7 @@ func (l *Layout) BuildAssignment() *wire.Assignment {
 			Voltage:        config.GetVoltage(),
 			ResumeIdTag:    config.GetResumeIdTag(),
 			Circuits:       config.GetCircuits(),
+			HasSite:        config.GetHasSite(),
 		},
 		Records:                l.Depot.encodeRecords(),
 		IsDelegated:            l.Depot.Delegation != nil,

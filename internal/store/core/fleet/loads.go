@@ -26,13 +26,17 @@ type Loads struct {
 	Slots []SlotLoad
 	// circuits starts with the root, and is empty in a removed depot.
 	circuits []circuitLoad
+	// siteBounds is nil unless the config allows a site node.
+	siteBounds *wire.SiteBounds
 }
 
 // SlotLoad is what the totals need of a slot.
 type SlotLoad struct {
-	phaseMask                 uint8
-	IsForeign, isUncontrolled bool
-	MinAmps, FallbackAmps     int16
+	phaseMask                         uint8
+	IsForeign, isUncontrolled, isOCPP bool
+	MinAmps, FallbackAmps             int16
+	// highestAmps is what the charger draws if it follows no limit.
+	highestAmps int16
 }
 
 func (l *Layout) summarizeLoads() Loads {
@@ -42,13 +46,17 @@ func (l *Layout) summarizeLoads() Loads {
 		if amps, worstCaseAmps := sumBaseLoad(root, children); l.Config != nil {
 			loads.BaseLoadAmps, loads.RootBaseLoadAmps = amps, root.MaxBaseLoadAmps
 			loads.circuits = appendCircuitLoads(make([]circuitLoad, 0, len(l.Config.Circuits)), root, 0, children)
+			loads.siteBounds = summarizeSiteBounds(l.Config, root, amps)
 		} else {
 			loads.removedBaseLoadAmps, loads.removedWorstCaseAmps, loads.isBaseLoadTaken = amps, worstCaseAmps, l.TakenBaseLoadAmps >= amps
 		}
 	}
 	for index, slot := range l.Slots {
 		phaseMask := slot.Charger.PhaseMask | slot.Displacement.GetPhaseMask()
-		loads.Slots[index] = SlotLoad{uint8(phaseMask), slot.IsForeign, IsUncontrolled(slot.Charger), int16(slot.Charger.MinAmps), int16(slot.Charger.FallbackAmps)}
+		loads.Slots[index] = SlotLoad{
+			phaseMask: uint8(phaseMask), IsForeign: slot.IsForeign, isUncontrolled: IsUncontrolled(slot.Charger), isOCPP: slot.Charger.Ocpp != nil,
+			MinAmps: int16(slot.Charger.MinAmps), FallbackAmps: int16(slot.Charger.FallbackAmps), highestAmps: int16(max(slot.Charger.MaxAmps, slot.Charger.HardwareMaxAmps)),
+		}
 		loads.HasForeignSlots = loads.HasForeignSlots || slot.IsForeign
 		if slot.IsForeign {
 			loads.ForeignSlots = append(loads.ForeignSlots, ForeignSlot{slot.Charger.Id, index})
@@ -105,20 +113,6 @@ func (d *Depot) SumResponsive(getAmps func(*Record, SlotLoad) int32) int32 {
 		}
 		return getAmps(r, slot)
 	})
-}
-
-// SumUncontrolledAmps returns the sum of max_amps of the chargers that follow no limit once the records in written are stored.
-func (d *Depot) SumUncontrolledAmps(written []*wire.ChargerRecord) (amps int32) {
-	records := slices.Clone(d.Records)
-	for _, encoded := range written {
-		records[encoded.Index] = DecodeRecord(encoded)
-	}
-	for index, slot := range d.DecodeLayout().Slots {
-		if r := &records[index]; r.IsOverdrawing || slot.Charger.Ocpp != nil && (!r.IsConfigured || IsUncontrolled(slot.Charger)) {
-			amps += slot.Charger.MaxAmps
-		}
-	}
-	return amps
 }
 
 // ListWeights returns what one ampere of the depot counts against each limit of rule.

@@ -3,6 +3,8 @@ package fleet
 import (
 	"math"
 	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 )
 
 // voidSumCeiling says that only the chargers' own ceilings bound a circuit's sum.
@@ -10,11 +12,11 @@ const voidSumCeiling = math.MaxInt32
 
 // moveSumCeilings puts the depot's sum ceilings in the order of the edited layout l, whose slots have
 // records. It voids those of the circuits on which a charger may draw more than they counted,
-// and reports whether that may be so on any circuit.
-func (l *Layout) moveSumCeilings(records []BoundRecord, unixMicros int64) (hasAddedCurrent bool) {
+// and returns the most by which the load may exceed their count.
+func (l *Layout) moveSumCeilings(records []BoundRecord, unixMicros int64) (addedAmps int32) {
 	d := l.Depot
 	if len(d.SumCeilings) == 0 {
-		return true
+		return topology.MaxCircuitAmps
 	}
 	old := d.DecodeLayout()
 	old.SetConfig(old.GetLastConfig())
@@ -39,14 +41,14 @@ func (l *Layout) moveSumCeilings(records []BoundRecord, unixMicros int64) (hasAd
 		for _, id := range slices.Concat(slot.CircuitPath, slot.Displacement.GetCircuitIds()) {
 			delete(offsets, id)
 		}
-		hasAddedCurrent = true
+		addedAmps += max(r.LimitCeilingAmps, r.FallbackCeilingAmps, 1)
 	}
 	moveCeilings := func(ceilings []int32) (moved []int32) {
 		for _, circuit := range l.GetLastConfig().GetCircuits() {
 			offset, isKept := offsets[circuit.Id]
 			isKept = isKept && (!hasPassedStep || circuit.RatingAmps >= oldRatings[circuit.Id])
 			// Every draining charger counts on the root, whatever its id.
-			if !isKept || circuit.Parent == "" && (hasAddedCurrent || len(old.CircuitPaths[circuit.Id]) > 1) {
+			if !isKept || circuit.Parent == "" && (addedAmps > 0 || len(old.CircuitPaths[circuit.Id]) > 1) {
 				moved = append(moved, slices.Repeat([]int32{voidSumCeiling}, valueCount)...)
 			} else {
 				moved = append(moved, ceilings[offset:][:valueCount]...)
@@ -60,7 +62,7 @@ func (l *Layout) moveSumCeilings(records []BoundRecord, unixMicros int64) (hasAd
 		d.StepFreeSumCeilings = nil
 	}
 	d.SumCeilings = moveCeilings(d.SumCeilings)
-	return hasAddedCurrent
+	return addedAmps
 }
 
 func (s *Slot) drawsAsBefore(old *Slot, r *Record) bool {

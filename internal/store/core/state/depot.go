@@ -26,6 +26,7 @@ func (s *State) applyDepotWrite(write *wire.DepotWrite) {
 			target.StepFreeSumCeilings = write.StepFreeSumCeilings
 		}
 	}
+	target.SetEarlierSiteBounds(nil)
 	s.totals.ApplyBudgetReport(target, s.totals.BoundSiteReport(target, write))
 	target.ExpireReadings(write)
 	s.recordChargerEvidence(target, write.Records)

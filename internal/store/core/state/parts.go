@@ -42,7 +42,9 @@ func (h partHost) LowerDuplicateAmps(depot *fleet.Depot, freedAmps int32, revisi
 
 func (h partHost) RenewSiteBudgets(depot *fleet.Depot) { h.totals.RenewSiteBudgets(depot) }
 
-func (h partHost) ForgetDepotReports(depotID string) { h.totals.Table.ForgetDepotReports(depotID) }
+func (h partHost) ForgetEditedReports(depot *fleet.Depot, addedAmps int32) {
+	h.totals.ForgetEditedReports(depot, addedAmps)
+}
 
 func (h partHost) SendBudget(revision uint64, total *totals.Total, budget *wire.Budget, phase rulebook.RulePhase) {
 	h.sendBudget(revision, total, budget, phase)

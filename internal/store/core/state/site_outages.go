@@ -27,7 +27,7 @@ func (s *State) ListDelegatedDepots() (depots []DelegatedDepot) {
 	return depots
 }
 
-// applySiteContacts takes no revision, since no grant depends on an outage.
+// applySiteContacts takes no revision. Only the next division of the totals depends on an outage.
 func (s *State) applySiteContacts(contacts []*wire.SiteContact) {
 	for _, contact := range contacts {
 		target := s.fleet.Depots[contact.DepotId]
@@ -40,5 +40,6 @@ func (s *State) applySiteContacts(contacts []*wire.SiteContact) {
 		}
 		target.Delegation = target.Delegation.CloneVT()
 		target.Delegation.Outage, s.effects.DirectoryChanged = contact.Outage, true
+		s.totals.NoteOutageChange(target)
 	}
 }

@@ -162,7 +162,7 @@ func (s *State) assumeLostDelegations() {
 		if d.Delegation == nil && !d.AllowsSite() {
 			continue
 		}
-		d.Delegation = &wire.Delegation{Epoch: s.revision, LockId: d.Delegation.GetLockId()}
+		d.Delegation = &wire.Delegation{Epoch: s.revision, LockId: d.Delegation.GetLockId(), EarlierBounds: d.Delegation.GetEarlierBounds()}
 		for index, slot := range d.Loads.Slots {
 			d.GetWritableRecords()[index].IsDelegated = !slot.IsForeign
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/core/division"
 	"github.com/veltra-depots/ampgrant/internal/store/core/fleet"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
+	"github.com/veltra-depots/ampgrant/internal/store/core/rulebook"
 )
 
 func getCeilingAmps(r *fleet.Record, _ fleet.SlotLoad) int32 {
@@ -30,9 +31,9 @@ func getLowestAmps(r *fleet.Record, slot fleet.SlotLoad) int32 {
 }
 
 // getSilentFallbackAmps returns what a silent charger is known to keep after its lease.
-func getSilentFallbackAmps(r *fleet.Record, slot fleet.SlotLoad) int32 {
+func (v *Divider) getSilentFallbackAmps(r *fleet.Record, slot fleet.SlotLoad) int32 {
 	// A delegated record has the highest fallback that a site may grant, whatever it has granted (D2).
-	if r.IsDelegated && !r.IsOverdrawing {
+	if r.IsDelegated && !r.IsOverdrawing && !v.Fleet.IsReplaying(migrate.UncheckedSiteBudgets) {
 		return min(getSilentAmps(r, slot), r.FallbackCeilingAmps, r.TargetAmps)
 	}
 	return min(getSilentAmps(r, slot), r.FallbackCeilingAmps)
@@ -53,6 +54,10 @@ type depotEstimate struct {
 	getDemand                           func() *wire.DepotDemand
 	// unexcusedAmps is the UnconfirmedAmps that excuseEstimates has raised, or nil.
 	unexcusedAmps *int32
+	// isOffline is the result of Divider.isOffline.
+	isOffline bool
+	// nextMicros is when the passing of time alone may change an estimate that was made at nowMicros.
+	nowMicros, nextMicros int64
 }
 
 func (v *Divider) newDepotEstimate(d *fleet.Depot) *depotEstimate {
@@ -61,9 +66,12 @@ func (v *Divider) newDepotEstimate(d *fleet.Depot) *depotEstimate {
 		isFirstDivision:       v.Fleet.IsReplaying(migrate.FirstDivision),
 		removedAmps:           v.Fleet.GetRemovedBaseLoadAmps(d),
 		Depot:                 d,
+		isOffline:             v.isOffline(d),
+		nowMicros:             v.Rules.Clock.UnixMicros,
+		nextMicros:            rulebook.Never,
 		getCeilingAmps:        sync.OnceValue(func() int32 { return d.SumRecords(getCeilingAmps) }),
 		getSilentAmps:         sync.OnceValue(func() int32 { return d.SumRecords(getSilentAmps) }),
-		getSilentFallbackAmps: sync.OnceValue(func() int32 { return d.SumRecords(getSilentFallbackAmps) }),
+		getSilentFallbackAmps: sync.OnceValue(func() int32 { return d.SumRecords(v.getSilentFallbackAmps) }),
 		getDemand:             sync.OnceValue(func() *wire.DepotDemand { return v.estimateDemand(d) }),
 	}
 	if !v.Fleet.IsReplaying(migrate.SecondDivision) {
@@ -88,6 +96,9 @@ func (d *depotEstimate) estimateBudget(budget *wire.Budget) {
 		if !d.isFirstDivision { // The others are about to stop, so no vehicle elsewhere is paused for them.
 			budget.FixedAmps = min(heldAmps, d.removedAmps+d.getSilentAmps())
 		}
+		if d.isOffline {
+			budget.FixedAmps = min(heldAmps, d.boundOfflineLoad(budget, heldAmps, d.removedAmps))
+		}
 	case budget.ReportedVersion == 0:
 		baseLoadAmps := d.Loads.RootBaseLoadAmps
 		if !d.isFirstDivision { // After a restore, the backup's report still includes a reading above the maximum.
@@ -95,6 +106,14 @@ func (d *depotEstimate) estimateBudget(budget *wire.Budget) {
 		}
 		if d.getWorstCaseBaseLoad != nil { // A renamed depot has its high readings, but no report.
 			baseLoadAmps = max(baseLoadAmps, d.getWorstCaseBaseLoad())
+		}
+		if report := budget.OutdatedReport; report != nil { // The site may have heard of any budget since.
+			report.HeldAmps = max(report.HeldAmps, budget.Amps)
+		}
+		if d.isOffline {
+			budget.FixedAmps = d.boundOfflineLoad(budget, baseLoadAmps+d.getCeilingAmps(), baseLoadAmps)
+			budget.HeldAmps = max(budget.Amps, budget.FixedAmps)
+			return
 		}
 		// An owner learns that a later ceiling is stored only after it has received the present budget, so an earlier and
 		// higher budget holds nothing. A report on a scheduled start goes on counting, because it may have secured the total.

@@ -41,6 +41,8 @@ type BudgetEntry struct {
 	GoalAmps int32
 	// isJoining is set for the first budget of a depot whose current no other depot counts.
 	isJoining bool
+	// isOffline is set if the depot's site is in an outage.
+	isOffline bool
 	// isFirstDivision is set while migrate.FirstDivision is replayed.
 	isFirstDivision bool
 }
@@ -68,6 +70,8 @@ func (v *Divider) planBudgetsBy(list []*Total, newEstimate func(*fleet.Depot) *d
 			depot.estimateBudget(budget)
 			claim := activeClaims[depot.ID]
 			switch {
+			case depot.isOffline:
+				claim, plan.nextMicros = depot.newOfflineClaim(budget), min(plan.nextMicros, depot.nextMicros)
 			case budget.IsScheduled:
 				startMicros := schedule.FindNextBoundary(v.Rules.Clock.UnixMicros, v.Rules.GetUTCOffset(depot.Depot))
 				// Only the owner knows of a change of the UTC offset before the start.
@@ -100,14 +104,14 @@ func (v *Divider) planBudgetsBy(list []*Total, newEstimate func(*fleet.Depot) *d
 				claim.PreviousAmps, hasPreviousAmps[claim] = budget.Amps, true
 			}
 			isJoining := budget.RaisedVersion == 0 && !depot.Loads.HasForeignSlots
-			plan.Entries = append(plan.Entries, BudgetEntry{Total: total, Budget: budget, weights: weights, claim: claim, isJoining: isJoining, isFirstDivision: isFirstDivision})
+			plan.Entries = append(plan.Entries, BudgetEntry{Total: total, Budget: budget, weights: weights, claim: claim, isJoining: isJoining, isOffline: depot.isOffline, isFirstDivision: isFirstDivision})
 		}
 	}
 	spare := append(division.Free(nil), plan.limits...)
 	division.Divide(spare, claims)
 	for index := range plan.Entries {
 		entry := &plan.Entries[index]
-		if v.Fleet.GetSummary(entry.Budget.DepotId) == nil {
+		if entry.isOffline || v.Fleet.GetSummary(entry.Budget.DepotId) == nil {
 			entry.GoalAmps = entry.claim.ShareAmps
 			continue
 		}
@@ -164,6 +168,7 @@ func appendLimits(limits division.Free, rule *wire.Rule) division.Free {
 // divideTotals moves each budget as far towards its goal as is safe, and sends those that change.
 func (v *Divider) divideTotals() {
 	v.unmarkHeldTotals()
+	v.withdrawOfflineReports()
 	undeferredAmps := v.listUndeferredAmps()
 	plan := v.PlanBudgets(v.Table.List)
 	v.Table.dueMicros = plan.nextMicros
@@ -205,7 +210,8 @@ func (v *Divider) divideTotals() {
 // describeMinimums returns the FitsMinimums and AvailableAmps of a budget that has its new Amps.
 func (e *BudgetEntry) describeMinimums() (fitsMinimums bool, availableAmps int32) {
 	// A scheduled total has time for a second division, which goes by reports and not by stored ceilings.
-	isProvisional := e.Budget.IsScheduled && e.Budget.ReportedVersion == 0
+	// So has a site that returns from an outage, whose present demand is unknown.
+	isProvisional := e.Budget.IsScheduled && e.Budget.ReportedVersion == 0 || e.isOffline
 	// Beside fixed currents that exceed the total, the budget may never reach its goal.
 	isServed := e.GoalAmps >= e.claim.StageAmps[division.StageMinimum] && !e.claim.IsOverloaded
 	switch {

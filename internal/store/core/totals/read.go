@@ -47,10 +47,11 @@ func (v *Divider) ReadTotal(caller *wire.Token, ruleID string) *wire.TotalStatus
 	return status
 }
 
-// isTotalProven is isTotalHeld, unless a selected budget is that of a depot whose voltage or base load is unknown.
+// isTotalProven is isTotalHeld, unless a selected budget is that of an offline site, or of a depot whose voltage or base load is unknown.
 func (v *Divider) isTotalProven(total *Total, isSelected func(*wire.Budget) bool) bool {
 	isUnknown := func(budget *wire.Budget) bool {
-		return isSelected(budget) && (v.Fleet.Depots[budget.DepotId].Loads.IsPlaceholder || v.Host.GetHold(budget.DepotId) != nil)
+		depot := v.Fleet.Depots[budget.DepotId]
+		return isSelected(budget) && (depot.Loads.IsPlaceholder || v.isOffline(depot) || v.Host.GetHold(budget.DepotId) != nil)
 	}
 	return !slices.ContainsFunc(total.Budgets, isUnknown) && v.isTotalHeld(total, isSelected)
 }

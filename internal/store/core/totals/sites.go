@@ -5,6 +5,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/fleet"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // BoundSiteReport returns the budget report of write, which may be nil. Each current in a site's is limited
@@ -16,8 +17,9 @@ func (v *Divider) BoundSiteReport(d *fleet.Depot, write *wire.DepotWrite) *wire.
 	}
 	report = report.CloneVT()
 	possibleAmps := d.Summary.RatingAmps
-	if slices.ContainsFunc(report.Usages, func(usage *wire.BudgetUsage) bool { return usage.HeldAmps > possibleAmps }) {
-		possibleAmps = max(possibleAmps, d.ComputeWorstCaseBaseLoad()) + d.SumUncontrolledAmps(write.Records)
+	exceedsRating := slices.ContainsFunc(report.Usages, func(usage *wire.BudgetUsage) bool { return usage.HeldAmps > possibleAmps })
+	if exceedsRating && !v.Fleet.IsReplaying(migrate.UncheckedSiteBudgets) {
+		possibleAmps = max(possibleAmps, d.ComputeWorstCaseBaseLoad()) + d.SumUnlimitedAmps(write.Records)
 	}
 	highestAmps := possibleAmps
 	clamp := func(maxAmps int32, currents ...*int32) {
@@ -46,7 +48,7 @@ func (v *Divider) BoundSiteReport(d *fleet.Depot, write *wire.DepotWrite) *wire.
 func (v *Divider) RenewSiteBudgets(d *fleet.Depot) {
 	for _, total := range v.Table.List {
 		if budget := total.FindBudget(d.ID); budget != nil && total.Rule.Daily != nil {
-			budget.Version, budget.RaisedVersion, budget.ReportedVersion = 0, *v.Revision+1, 0
+			budget.Version, budget.RaisedVersion, budget.ReportedVersion, budget.OutdatedReport = 0, *v.Revision+1, 0, nil
 		}
 	}
 }
@@ -57,6 +59,15 @@ func (v *Divider) withdrawReports(depotID string) {
 		if budget := total.FindBudget(depotID); budget != nil && !budget.IsUnproven {
 			budget.IsUnproven = true
 			v.Table.scheduleDivision()
+		}
+	}
+}
+
+// forgetUnprovenReports follows a write of a removed depot. Its owner reports on no budget, so only its ceilings can replace an unproven report.
+func (v *Divider) forgetUnprovenReports(depotID string) {
+	for _, total := range v.Table.List {
+		if budget := total.FindBudget(depotID); budget.GetIsUnproven() && !v.Fleet.IsReplaying(migrate.ReachableOfflineSites) {
+			budget.IsUnproven, budget.ReportedVersion = false, 0
 		}
 	}
 }

@@ -165,6 +165,8 @@ func (v *Divider) buildTotal(rule *wire.Rule, previous *Total, depots []*fleet.D
 			if !old.IsScheduled && !isActive { // Its owner has yet to report on the start.
 				budget.Version, budget.HeldFromUnixMicros = 0, rulebook.Never
 			}
+		} else if old != nil && depot.Delegation != nil && !v.Fleet.IsReplaying(migrate.ReachableOfflineSites) {
+			budget = v.renewSiteBudget(depot, old, previous.Rule, rule, isActive)
 		}
 		budget.IsScheduled = !isActive
 		if old != nil && rule.Version != previous.Rule.Version {
@@ -231,18 +233,17 @@ func GetBudgetPhase(budget *wire.Budget) rulebook.RulePhase {
 func (t *Table) ForgetReports() {
 	for _, total := range t.List {
 		for _, budget := range total.Budgets {
-			budget.ReportedVersion = 0
+			budget.ReportedVersion, budget.OutdatedReport = 0, nil
 		}
 	}
 	t.isOutdated = true
 }
 
-// ForgetDepotReports counts a depot at its ceilings after an edit that adds to its load, such as a rename after
-// which another depot's chargers may be wired to it. Its totals would otherwise read enforced without that load.
+// ForgetDepotReports counts a depot at its ceilings, because its load may have risen by an unknown amount.
 func (t *Table) ForgetDepotReports(depotID string) {
 	for _, total := range t.List {
 		if budget := total.FindBudget(depotID); budget != nil {
-			budget.ReportedVersion = 0
+			budget.ReportedVersion, budget.OutdatedReport = 0, nil
 		}
 	}
 }
@@ -251,8 +252,9 @@ func (t *Table) ForgetDepotReports(depotID string) {
 func (v *Divider) ApplyBudgetReport(depot *fleet.Depot, report *wire.BudgetReport) {
 	if depot.Summary == nil && len(v.Table.List) > 0 {
 		v.Table.scheduleDivision() // A removed depot counts at its ceilings.
+		v.forgetUnprovenReports(depot.ID)
 	}
-	if report.GetIsWithdrawal() {
+	if report.GetIsWithdrawal() && !v.Fleet.IsReplaying(migrate.UncheckedSiteBudgets) {
 		v.withdrawReports(depot.ID)
 		return
 	}
@@ -282,6 +284,9 @@ func (v *Divider) applyBudgetUsage(depot *fleet.Depot, budget *wire.Budget, usag
 	if hasRisen {
 		budget.HeldAmps = usage.HeldAmps
 	}
+	if report := budget.OutdatedReport; report != nil {
+		report.HeldAmps = max(report.HeldAmps, usage.HeldAmps)
+	}
 	wasUnproven := budget.IsUnproven
 	budget.IsUnproven = usage.IsClamped || wasUnproven && usage.Version < budget.RaisedVersion
 	hasRisen = hasRisen || budget.IsUnproven != wasUnproven
@@ -299,7 +304,7 @@ func (v *Divider) applyBudgetUsage(depot *fleet.Depot, budget *wire.Budget, usag
 	followsStart := usage.HeldFromUnixMicros != budget.HeldFromUnixMicros && !v.Fleet.IsReplaying(migrate.FirstDivision)
 	hasChanged = hasRisen || followsStart || budget.ReportedVersion < budget.RaisedVersion ||
 		heldAmps != budget.HeldAmps || usage.FixedAmps != budget.FixedAmps || isEstimate != budget.IsEstimate
-	budget.IsEstimate = isEstimate
+	budget.IsEstimate, budget.OutdatedReport = isEstimate, nil
 	budget.HeldAmps, budget.HeldFromUnixMicros, budget.FixedAmps = heldAmps, usage.HeldFromUnixMicros, usage.FixedAmps
 	budget.ReportedVersion, budget.BaseLoadAmps, budget.MaxBaseLoadAmps = usage.Version, usage.BaseLoadAmps, usage.MaxBaseLoadAmps
 	return hasChanged

@@ -41,8 +41,8 @@ func (*Host) LowerDuplicateAmps(*fleet.Depot, int32, uint64) {}
 // RenewSiteBudgets does nothing.
 func (*Host) RenewSiteBudgets(*fleet.Depot) {}
 
-// ForgetDepotReports does nothing.
-func (*Host) ForgetDepotReports(string) {}
+// ForgetEditedReports does nothing.
+func (*Host) ForgetEditedReports(*fleet.Depot, int32) {}
 
 // NewConfig returns a depot with the label region, a circuit "main" of 100 A, and chargers of 32 A named id-0, id-1 and so on.
 func NewConfig(id, region string, chargerCount int) *wire.Depot {
