@@ -55,7 +55,7 @@ var directedMutations = []directedMutation{
 		{replacementFile, "if c.config.MayBeReplaced &&", "if false &&"},
 	}}},
 	{selectSequence("addition to a depot held for another"), mutation{"S15 earlier evidence covers an added charger", []edit{
-		{restoreHoldsFile, "if home == nil && s.getHold(edit.ID).GetIsVerified() {", "if false {"},
+		{restoreHoldsFile, "if home == nil && s.getHold(edit.ID).GetIsVerified() &&", "if false &&"},
 	}}},
 	{selectSequence("restore that loses an increase"), mutation{"S7 restore trusts the ceilings of the backup", []edit{
 		{worstCaseFile, "max(r.LimitCeilingAmps, config.MaxAmps)", "r.LimitCeilingAmps"},
