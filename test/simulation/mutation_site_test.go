@@ -134,7 +134,7 @@ var siteMutations = []directedMutation{
 		{"internal/store/core/state/drain.go", "refusal == nil && target.Depot.Records[index].IsDelegated", "false"},
 	}}},
 	{selectSiteSequence("overdraw without confirmations under a total"), mutation{"D9 report stands while the site cannot measure", []edit{
-		{"internal/controller/core/reconciler/totals.go", "r.setBudgetReport(withdrawalReport)\n\t\treturn", "return"},
+		{"internal/controller/core/reconciler/totals.go", "r.withdrawBudgetReport()\n\t\treturn", "return"},
 	}}},
 	{selectSiteSequence("reboot after a drain before an outage"), mutation{"D2 own anchor for a charger that is not delegated", []edit{
 		{siteAuthorityFile, "return c.authority.clock.GetStoreConfirmedAt()\n}", "return c.authority.clock.GetAnchorCutoff()\n}"},
@@ -143,7 +143,7 @@ var siteMutations = []directedMutation{
 		{siteWritesFile, "usage.IsClamped = usage.HeldAmps > maxAmps", ""},
 	}}},
 	{[]string{"-run", "^TestTotalReservesAnOverdrawAboveTheRating$"}, mutation{"P4 total reserves only the rating of a site", []edit{
-		{siteWritesFile, " + d.SumUncontrolledAmps(write.Records)", ""},
+		{siteWritesFile, " + d.SumUnlimitedAmps(write.Records)", ""},
 	}}},
 	{selectSiteOutage, mutation{"P4 site ends no cap without the store", []edit{
 		{siteScheduleFile, "scheduleUpdate.ScheduledRules, endedIDs = append(scheduleUpdate.ScheduledRules, rule), append(endedIDs, rule.Id)", ""},
