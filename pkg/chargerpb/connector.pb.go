@@ -124,8 +124,10 @@ type Connector struct {
 	// The latest sessions that have ended, oldest first. A Status can be lost, so each
 	// stays at least until the next one has ended.
 	EndedSessions []*Session `protobuf:"bytes,9,rep,name=ended_sessions,json=endedSessions,proto3" json:"ended_sessions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Only Session.start_register_wh shows where a session began. Otherwise register_wh less the energy of the same time does.
+	HasStartRegisters bool `protobuf:"varint,10,opt,name=has_start_registers,json=hasStartRegisters,proto3" json:"has_start_registers,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Connector) Reset() {
@@ -221,6 +223,13 @@ func (x *Connector) GetEndedSessions() []*Session {
 	return nil
 }
 
+func (x *Connector) GetHasStartRegisters() bool {
+	if x != nil {
+		return x.HasStartRegisters
+	}
+	return false
+}
+
 // Session is one stay of a vehicle at a connector. It outlasts pauses, also those that end an OCPP transaction.
 type Session struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -241,8 +250,12 @@ type Session struct {
 	StateOfChargePercent  *int32         `protobuf:"varint,7,opt,name=state_of_charge_percent,json=stateOfChargePercent,proto3,oneof" json:"state_of_charge_percent,omitempty"`
 	StateOfChargeEnergyWh int64          `protobuf:"varint,8,opt,name=state_of_charge_energy_wh,json=stateOfChargeEnergyWh,proto3" json:"state_of_charge_energy_wh,omitempty"`
 	Needs                 *ChargingNeeds `protobuf:"bytes,9,opt,name=needs,proto3" json:"needs,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The register at an energy_wh of 0, once that is certain. A meter that several connectors share gives none.
+	StartRegisterWh *int64 `protobuf:"varint,10,opt,name=start_register_wh,json=startRegisterWh,proto3,oneof" json:"start_register_wh,omitempty"`
+	// The next session has begun without a report of this one's end, so energy_wh may be too low.
+	LacksFinalReading bool `protobuf:"varint,11,opt,name=lacks_final_reading,json=lacksFinalReading,proto3" json:"lacks_final_reading,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Session) Reset() {
@@ -338,6 +351,20 @@ func (x *Session) GetNeeds() *ChargingNeeds {
 	return nil
 }
 
+func (x *Session) GetStartRegisterWh() int64 {
+	if x != nil && x.StartRegisterWh != nil {
+		return *x.StartRegisterWh
+	}
+	return 0
+}
+
+func (x *Session) GetLacksFinalReading() bool {
+	if x != nil {
+		return x.LacksFinalReading
+	}
+	return false
+}
+
 // ChargingNeeds is what a vehicle has said itself, as by ISO 15118. Each field is 0 if it has not.
 type ChargingNeeds struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -412,7 +439,7 @@ var File_ampgrant_charger_v1_connector_proto protoreflect.FileDescriptor
 
 const file_ampgrant_charger_v1_connector_proto_rawDesc = "" +
 	"\n" +
-	"#ampgrant/charger/v1/connector.proto\x12\x13ampgrant.charger.v1\"\xad\x03\n" +
+	"#ampgrant/charger/v1/connector.proto\x12\x13ampgrant.charger.v1\"\xdd\x03\n" +
 	"\tConnector\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x05R\x02id\x129\n" +
 	"\x05state\x18\x02 \x01(\x0e2#.ampgrant.charger.v1.ConnectorStateR\x05state\x12\x1d\n" +
@@ -426,9 +453,11 @@ const file_ampgrant_charger_v1_connector_proto_rawDesc = "" +
 	"registerWh\x88\x01\x01\x12.\n" +
 	"\x13register_sampled_at\x18\a \x01(\x12R\x11registerSampledAt\x126\n" +
 	"\asession\x18\b \x01(\v2\x1c.ampgrant.charger.v1.SessionR\asession\x12C\n" +
-	"\x0eended_sessions\x18\t \x03(\v2\x1c.ampgrant.charger.v1.SessionR\rendedSessionsB\x0e\n" +
+	"\x0eended_sessions\x18\t \x03(\v2\x1c.ampgrant.charger.v1.SessionR\rendedSessions\x12.\n" +
+	"\x13has_start_registers\x18\n" +
+	" \x01(\bR\x11hasStartRegistersB\x0e\n" +
 	"\f_power_wattsB\x0e\n" +
-	"\f_register_wh\"\xfc\x02\n" +
+	"\f_register_wh\"\xf3\x03\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +
@@ -441,8 +470,12 @@ const file_ampgrant_charger_v1_connector_proto_rawDesc = "" +
 	"vehicleKey\x12:\n" +
 	"\x17state_of_charge_percent\x18\a \x01(\x05H\x00R\x14stateOfChargePercent\x88\x01\x01\x128\n" +
 	"\x19state_of_charge_energy_wh\x18\b \x01(\x03R\x15stateOfChargeEnergyWh\x128\n" +
-	"\x05needs\x18\t \x01(\v2\".ampgrant.charger.v1.ChargingNeedsR\x05needsB\x1a\n" +
-	"\x18_state_of_charge_percent\"\xa6\x01\n" +
+	"\x05needs\x18\t \x01(\v2\".ampgrant.charger.v1.ChargingNeedsR\x05needs\x12/\n" +
+	"\x11start_register_wh\x18\n" +
+	" \x01(\x03H\x01R\x0fstartRegisterWh\x88\x01\x01\x12.\n" +
+	"\x13lacks_final_reading\x18\v \x01(\bR\x11lacksFinalReadingB\x1a\n" +
+	"\x18_state_of_charge_percentB\x14\n" +
+	"\x12_start_register_wh\"\xa6\x01\n" +
 	"\rChargingNeeds\x12!\n" +
 	"\fdeparture_at\x18\x01 \x01(\x12R\vdepartureAt\x12\x1b\n" +
 	"\tenergy_wh\x18\x02 \x01(\x03R\benergyWh\x12%\n" +

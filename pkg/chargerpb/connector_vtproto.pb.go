@@ -31,6 +31,7 @@ func (m *Connector) CloneVT() *Connector {
 	r.FaultText = m.FaultText
 	r.RegisterSampledAt = m.RegisterSampledAt
 	r.Session = m.Session.CloneVT()
+	r.HasStartRegisters = m.HasStartRegisters
 	if rhs := m.PowerWatts; rhs != nil {
 		tmpVal := *rhs
 		r.PowerWatts = &tmpVal
@@ -69,6 +70,7 @@ func (m *Session) CloneVT() *Session {
 	r.SampledAt = m.SampledAt
 	r.StateOfChargeEnergyWh = m.StateOfChargeEnergyWh
 	r.Needs = m.Needs.CloneVT()
+	r.LacksFinalReading = m.LacksFinalReading
 	if rhs := m.VehicleKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -77,6 +79,10 @@ func (m *Session) CloneVT() *Session {
 	if rhs := m.StateOfChargePercent; rhs != nil {
 		tmpVal := *rhs
 		r.StateOfChargePercent = &tmpVal
+	}
+	if rhs := m.StartRegisterWh; rhs != nil {
+		tmpVal := *rhs
+		r.StartRegisterWh = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -156,6 +162,9 @@ func (this *Connector) EqualVT(that *Connector) bool {
 			}
 		}
 	}
+	if this.HasStartRegisters != that.HasStartRegisters {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -197,6 +206,12 @@ func (this *Session) EqualVT(that *Session) bool {
 		return false
 	}
 	if !this.Needs.EqualVT(that.Needs) {
+		return false
+	}
+	if p, q := this.StartRegisterWh, that.StartRegisterWh; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.LacksFinalReading != that.LacksFinalReading {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -266,6 +281,16 @@ func (m *Connector) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasStartRegisters {
+		i--
+		if m.HasStartRegisters {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.EndedSessions) > 0 {
 		for iNdEx := len(m.EndedSessions) - 1; iNdEx >= 0; iNdEx-- {
@@ -360,6 +385,21 @@ func (m *Session) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LacksFinalReading {
+		i--
+		if m.LacksFinalReading {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.StartRegisterWh != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.StartRegisterWh))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Needs != nil {
 		size, err := m.Needs.MarshalToSizedBufferVT(dAtA[:i])
@@ -509,6 +549,9 @@ func (m *Connector) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.HasStartRegisters {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -547,6 +590,12 @@ func (m *Session) SizeVT() (n int) {
 	if m.Needs != nil {
 		l = m.Needs.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StartRegisterWh != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.StartRegisterWh))
+	}
+	if m.LacksFinalReading {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -836,6 +885,26 @@ func (m *Connector) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasStartRegisters", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasStartRegisters = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1088,6 +1157,46 @@ func (m *Session) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartRegisterWh", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StartRegisterWh = &v
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksFinalReading", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksFinalReading = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

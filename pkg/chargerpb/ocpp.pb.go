@@ -363,8 +363,10 @@ type OcppEncoding struct {
 	ReadingPeriodSeconds int32 `protobuf:"varint,4,opt,name=reading_period_seconds,json=readingPeriodSeconds,proto3" json:"reading_period_seconds,omitempty"`
 	ConnectorCount       int32 `protobuf:"varint,5,opt,name=connector_count,json=connectorCount,proto3" json:"connector_count,omitempty"`
 	// These two turn a sample of the power, or one without a phase, into a current.
-	PhaseCount    int32 `protobuf:"varint,6,opt,name=phase_count,json=phaseCount,proto3" json:"phase_count,omitempty"`
-	Voltage       int32 `protobuf:"varint,7,opt,name=voltage,proto3" json:"voltage,omitempty"`
+	PhaseCount int32 `protobuf:"varint,6,opt,name=phase_count,json=phaseCount,proto3" json:"phase_count,omitempty"`
+	Voltage    int32 `protobuf:"varint,7,opt,name=voltage,proto3" json:"voltage,omitempty"`
+	// The most that the station can draw, or 0 if it is unknown.
+	MaxWatts      uint32 `protobuf:"varint,8,opt,name=max_watts,json=maxWatts,proto3" json:"max_watts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,6 +446,13 @@ func (x *OcppEncoding) GetPhaseCount() int32 {
 func (x *OcppEncoding) GetVoltage() int32 {
 	if x != nil {
 		return x.Voltage
+	}
+	return 0
+}
+
+func (x *OcppEncoding) GetMaxWatts() uint32 {
+	if x != nil {
+		return x.MaxWatts
 	}
 	return 0
 }
@@ -899,8 +908,10 @@ type OcppHandover struct {
 	ReportsOccupancy bool `protobuf:"varint,25,opt,name=reports_occupancy,json=reportsOccupancy,proto3" json:"reports_occupancy,omitempty"`
 	// The first epoch after the restore or the closure that has last set may_lack_lease. A gateway reports it unchanged.
 	ProfileDoubtEpoch uint64 `protobuf:"varint,26,opt,name=profile_doubt_epoch,json=profileDoubtEpoch,proto3" json:"profile_doubt_epoch,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// How far the charger's timestamps are behind UTC, because they are in local time.
+	ZoneSkewSeconds int32 `protobuf:"zigzag32,27,opt,name=zone_skew_seconds,json=zoneSkewSeconds,proto3" json:"zone_skew_seconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *OcppHandover) Reset() {
@@ -1087,6 +1098,13 @@ func (x *OcppHandover) GetProfileDoubtEpoch() uint64 {
 	return 0
 }
 
+func (x *OcppHandover) GetZoneSkewSeconds() int32 {
+	if x != nil {
+		return x.ZoneSkewSeconds
+	}
+	return 0
+}
+
 // OcppSessionRecord lets a Session outlast its connection. Times are Unix microseconds.
 type OcppSessionRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1104,8 +1122,12 @@ type OcppSessionRecord struct {
 	TransactionEndedAt int64 `protobuf:"varint,8,opt,name=transaction_ended_at,json=transactionEndedAt,proto3" json:"transaction_ended_at,omitempty"`
 	IsUnplugged        bool  `protobuf:"varint,9,opt,name=is_unplugged,json=isUnplugged,proto3" json:"is_unplugged,omitempty"`
 	IsInterrupted      bool  `protobuf:"varint,10,opt,name=is_interrupted,json=isInterrupted,proto3" json:"is_interrupted,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The id that its samples have in place of transaction_id, or empty.
+	LocalTransactionId string `protobuf:"bytes,11,opt,name=local_transaction_id,json=localTransactionId,proto3" json:"local_transaction_id,omitempty"`
+	// Sessions of another connector have raised this connector's register.
+	SharesMeter   bool `protobuf:"varint,12,opt,name=shares_meter,json=sharesMeter,proto3" json:"shares_meter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OcppSessionRecord) Reset() {
@@ -1204,6 +1226,20 @@ func (x *OcppSessionRecord) GetIsUnplugged() bool {
 func (x *OcppSessionRecord) GetIsInterrupted() bool {
 	if x != nil {
 		return x.IsInterrupted
+	}
+	return false
+}
+
+func (x *OcppSessionRecord) GetLocalTransactionId() string {
+	if x != nil {
+		return x.LocalTransactionId
+	}
+	return ""
+}
+
+func (x *OcppSessionRecord) GetSharesMeter() bool {
+	if x != nil {
+		return x.SharesMeter
 	}
 	return false
 }
@@ -1587,7 +1623,7 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"earnsTrust\x12\"\n" +
 	"\rresume_id_tag\x18\x0e \x01(\tR\vresumeIdTag\"?\n" +
 	"\x12OcppBootAcceptance\x12)\n" +
-	"\x10firmware_version\x18\x01 \x01(\tR\x0ffirmwareVersion\"\xaa\x02\n" +
+	"\x10firmware_version\x18\x01 \x01(\tR\x0ffirmwareVersion\"\xc7\x02\n" +
 	"\fOcppEncoding\x12,\n" +
 	"\x12milliwatts_per_amp\x18\x01 \x01(\x03R\x10milliwattsPerAmp\x12\x18\n" +
 	"\adivisor\x18\x02 \x01(\x05R\adivisor\x128\n" +
@@ -1596,7 +1632,8 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x0fconnector_count\x18\x05 \x01(\x05R\x0econnectorCount\x12\x1f\n" +
 	"\vphase_count\x18\x06 \x01(\x05R\n" +
 	"phaseCount\x12\x18\n" +
-	"\avoltage\x18\a \x01(\x05R\avoltage\"\xa6\x0e\n" +
+	"\avoltage\x18\a \x01(\x05R\avoltage\x12\x1b\n" +
+	"\tmax_watts\x18\b \x01(\rR\bmaxWatts\"\xa6\x0e\n" +
 	"\n" +
 	"OcppStatus\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12#\n" +
@@ -1647,7 +1684,7 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x12stores_two_periods\x18C \x01(\bR\x10storesTwoPeriodsB\x10\n" +
 	"\x0e_measured_ampsB\x11\n" +
 	"\x0f_scheduled_ampsB\x12\n" +
-	"\x10_scheduled_watts\"\xc7\b\n" +
+	"\x10_scheduled_watts\"\xf3\b\n" +
 	"\fOcppHandover\x12>\n" +
 	"\arunning\x18\x01 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\arunning\x12F\n" +
 	"\vinterrupted\x18\x02 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\vinterrupted\x12!\n" +
@@ -1673,7 +1710,8 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x17applies_only_level_zero\x18\x17 \x01(\bR\x14appliesOnlyLevelZero\x12'\n" +
 	"\x0fcleared_purpose\x18\x18 \x01(\tR\x0eclearedPurpose\x12+\n" +
 	"\x11reports_occupancy\x18\x19 \x01(\bR\x10reportsOccupancy\x12.\n" +
-	"\x13profile_doubt_epoch\x18\x1a \x01(\x04R\x11profileDoubtEpochJ\x04\b\x03\x10\x04J\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\b\x12\x10\x13\"\xd6\x03\n" +
+	"\x13profile_doubt_epoch\x18\x1a \x01(\x04R\x11profileDoubtEpoch\x12*\n" +
+	"\x11zone_skew_seconds\x18\x1b \x01(\x11R\x0fzoneSkewSecondsJ\x04\b\x03\x10\x04J\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\b\x12\x10\x13\"\xab\x04\n" +
 	"\x11OcppSessionRecord\x12\x1b\n" +
 	"\toutlet_id\x18\x01 \x01(\x05R\boutletId\x126\n" +
 	"\asession\x18\x02 \x01(\v2\x1c.ampgrant.charger.v1.SessionR\asession\x12C\n" +
@@ -1685,7 +1723,9 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x14transaction_ended_at\x18\b \x01(\x03R\x12transactionEndedAt\x12!\n" +
 	"\fis_unplugged\x18\t \x01(\bR\visUnplugged\x12%\n" +
 	"\x0eis_interrupted\x18\n" +
-	" \x01(\bR\risInterruptedB\v\n" +
+	" \x01(\bR\risInterrupted\x120\n" +
+	"\x14local_transaction_id\x18\v \x01(\tR\x12localTransactionId\x12!\n" +
+	"\fshares_meter\x18\f \x01(\bR\vsharesMeterB\v\n" +
 	"\t_start_wh\"A\n" +
 	"\x0eOcppConnectors\x12\x1b\n" +
 	"\toutlet_id\x18\x01 \x01(\x05R\boutletId\x12\x12\n" +

@@ -80,6 +80,7 @@ func (m *OcppEncoding) CloneVT() *OcppEncoding {
 	r.ConnectorCount = m.ConnectorCount
 	r.PhaseCount = m.PhaseCount
 	r.Voltage = m.Voltage
+	r.MaxWatts = m.MaxWatts
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -184,6 +185,7 @@ func (m *OcppHandover) CloneVT() *OcppHandover {
 	r.ClearedPurpose = m.ClearedPurpose
 	r.ReportsOccupancy = m.ReportsOccupancy
 	r.ProfileDoubtEpoch = m.ProfileDoubtEpoch
+	r.ZoneSkewSeconds = m.ZoneSkewSeconds
 	if rhs := m.Running; rhs != nil {
 		tmpContainer := make([]*OcppTransaction, len(rhs))
 		for k, v := range rhs {
@@ -260,6 +262,8 @@ func (m *OcppSessionRecord) CloneVT() *OcppSessionRecord {
 	r.TransactionEndedAt = m.TransactionEndedAt
 	r.IsUnplugged = m.IsUnplugged
 	r.IsInterrupted = m.IsInterrupted
+	r.LocalTransactionId = m.LocalTransactionId
+	r.SharesMeter = m.SharesMeter
 	if rhs := m.EndedSessions; rhs != nil {
 		tmpContainer := make([]*Session, len(rhs))
 		for k, v := range rhs {
@@ -478,6 +482,9 @@ func (this *OcppEncoding) EqualVT(that *OcppEncoding) bool {
 		return false
 	}
 	if this.Voltage != that.Voltage {
+		return false
+	}
+	if this.MaxWatts != that.MaxWatts {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -793,6 +800,9 @@ func (this *OcppHandover) EqualVT(that *OcppHandover) bool {
 	if this.ProfileDoubtEpoch != that.ProfileDoubtEpoch {
 		return false
 	}
+	if this.ZoneSkewSeconds != that.ZoneSkewSeconds {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -851,6 +861,12 @@ func (this *OcppSessionRecord) EqualVT(that *OcppSessionRecord) bool {
 		return false
 	}
 	if this.IsInterrupted != that.IsInterrupted {
+		return false
+	}
+	if this.LocalTransactionId != that.LocalTransactionId {
+		return false
+	}
+	if this.SharesMeter != that.SharesMeter {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1230,6 +1246,11 @@ func (m *OcppEncoding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxWatts != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxWatts))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Voltage != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Voltage))
@@ -1695,6 +1716,13 @@ func (m *OcppHandover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ZoneSkewSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint32(m.ZoneSkewSeconds)<<1)^uint32((m.ZoneSkewSeconds>>31))))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.ProfileDoubtEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProfileDoubtEpoch))
 		i--
@@ -1988,6 +2016,23 @@ func (m *OcppSessionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SharesMeter {
+		i--
+		if m.SharesMeter {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
+	if len(m.LocalTransactionId) > 0 {
+		i -= len(m.LocalTransactionId)
+		copy(dAtA[i:], m.LocalTransactionId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LocalTransactionId)))
+		i--
+		dAtA[i] = 0x5a
 	}
 	if m.IsInterrupted {
 		i--
@@ -2488,6 +2533,9 @@ func (m *OcppEncoding) SizeVT() (n int) {
 	if m.Voltage != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Voltage))
 	}
+	if m.MaxWatts != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxWatts))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2739,6 +2787,9 @@ func (m *OcppHandover) SizeVT() (n int) {
 	if m.ProfileDoubtEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProfileDoubtEpoch))
 	}
+	if m.ZoneSkewSeconds != 0 {
+		n += 2 + protohelpers.SizeOfZigzag(uint64(m.ZoneSkewSeconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2782,6 +2833,13 @@ func (m *OcppSessionRecord) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsInterrupted {
+		n += 2
+	}
+	l = len(m.LocalTransactionId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SharesMeter {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3537,6 +3595,25 @@ func (m *OcppEncoding) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Voltage |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxWatts", wireType)
+			}
+			m.MaxWatts = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxWatts |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5262,6 +5339,27 @@ func (m *OcppHandover) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ZoneSkewSeconds", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = int32((uint32(v) >> 1) ^ uint32(((v&1)<<31)>>31))
+			m.ZoneSkewSeconds = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5542,6 +5640,58 @@ func (m *OcppSessionRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsInterrupted = bool(v != 0)
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LocalTransactionId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LocalTransactionId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharesMeter", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SharesMeter = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -458,8 +458,10 @@ type SessionReading struct {
 	VehicleId  string `protobuf:"bytes,6,opt,name=vehicle_id,json=vehicleId,proto3" json:"vehicle_id,omitempty"`
 	// The connector's energy register less energy_wh, if it has one.
 	StartRegisterWh *int64 `protobuf:"varint,7,opt,name=start_register_wh,json=startRegisterWh,proto3,oneof" json:"start_register_wh,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With has_ended: the charger has not reported that end. It is never stored here.
+	LacksFinalReading bool `protobuf:"varint,8,opt,name=lacks_final_reading,json=lacksFinalReading,proto3" json:"lacks_final_reading,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SessionReading) Reset() {
@@ -539,6 +541,13 @@ func (x *SessionReading) GetStartRegisterWh() int64 {
 		return *x.StartRegisterWh
 	}
 	return 0
+}
+
+func (x *SessionReading) GetLacksFinalReading() bool {
+	if x != nil {
+		return x.LacksFinalReading
+	}
+	return false
 }
 
 // IdleReading is the register of a connector without a session.
@@ -1678,7 +1687,7 @@ const file_ampgrant_wire_v1_energy_proto_rawDesc = "" +
 	"\fconnector_id\x18\x02 \x01(\rR\vconnectorId\x12\x1b\n" +
 	"\tmax_watts\x18\x03 \x01(\rR\bmaxWatts\x12<\n" +
 	"\breadings\x18\x04 \x03(\v2 .ampgrant.wire.v1.SessionReadingR\breadings\x12B\n" +
-	"\ridle_readings\x18\x05 \x03(\v2\x1d.ampgrant.wire.v1.IdleReadingR\fidleReadings\"\x86\x02\n" +
+	"\ridle_readings\x18\x05 \x03(\v2\x1d.ampgrant.wire.v1.IdleReadingR\fidleReadings\"\xb6\x02\n" +
 	"\x0eSessionReading\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x14\n" +
@@ -1689,7 +1698,8 @@ const file_ampgrant_wire_v1_energy_proto_rawDesc = "" +
 	"\thas_ended\x18\x05 \x01(\bR\bhasEnded\x12\x1d\n" +
 	"\n" +
 	"vehicle_id\x18\x06 \x01(\tR\tvehicleId\x12/\n" +
-	"\x11start_register_wh\x18\a \x01(\x03H\x00R\x0fstartRegisterWh\x88\x01\x01B\x14\n" +
+	"\x11start_register_wh\x18\a \x01(\x03H\x00R\x0fstartRegisterWh\x88\x01\x01\x12.\n" +
+	"\x13lacks_final_reading\x18\b \x01(\bR\x11lacksFinalReadingB\x14\n" +
 	"\x12_start_register_wh\"w\n" +
 	"\vIdleReading\x12&\n" +
 	"\x0flast_session_id\x18\x01 \x01(\x06R\rlastSessionId\x12\x1f\n" +

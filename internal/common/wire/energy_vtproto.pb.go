@@ -170,6 +170,7 @@ func (m *SessionReading) CloneVT() *SessionReading {
 	r.EnergyWh = m.EnergyWh
 	r.HasEnded = m.HasEnded
 	r.VehicleId = m.VehicleId
+	r.LacksFinalReading = m.LacksFinalReading
 	if rhs := m.StartRegisterWh; rhs != nil {
 		tmpVal := *rhs
 		r.StartRegisterWh = &tmpVal
@@ -784,6 +785,9 @@ func (this *SessionReading) EqualVT(that *SessionReading) bool {
 		return false
 	}
 	if p, q := this.StartRegisterWh, that.StartRegisterWh; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.LacksFinalReading != that.LacksFinalReading {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1691,6 +1695,16 @@ func (m *SessionReading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LacksFinalReading {
+		i--
+		if m.LacksFinalReading {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.StartRegisterWh != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.StartRegisterWh))
@@ -2898,6 +2912,9 @@ func (m *SessionReading) SizeVT() (n int) {
 	}
 	if m.StartRegisterWh != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.StartRegisterWh))
+	}
+	if m.LacksFinalReading {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4386,6 +4403,26 @@ func (m *SessionReading) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StartRegisterWh = &v
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksFinalReading", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksFinalReading = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
