@@ -21,8 +21,9 @@
   A new depot that shares no id with a removed one is compared with it if their ratings and `max_amps` are equal, and only for omitted fields.
 - **What else was tried:** Comparing only what bounds each charger before and after the write would pass case 3: no present charger gains, but the next one on that panel has no fuse.
   It would also miss every circuit without chargers. Pairing siblings by their own fields alone mixed up two equal panels with different circuits below them, and refused a safe change.
+  The first version compared a circuit only with its parent's successor. A tester then moved a base load off its panel by renaming the circuit between them. The nearest ancestor with a successor now counts, and must keep its base load.
 - **What no check can do:** The write of case 4 is, byte for byte, that of a rename, so it cannot need `confirm_rewired`. But the new circuit now bounds the charger in every field as the old one
   did, below the same ancestors. So the old fuse stays protected if the charger has not really moved. A depot that returns with other ratings and all ids new is still a new site.
 - **Test:** `TestEachChangeOfACircuitNeedsTheSameConfirmationUnderEachRename` makes 80 changes under each of six kinds of rename. Without the fix, about 170 of those 480 passed unconfirmed.
-  `TestDepotThatReturnsUnderOtherIDsOmitsNothingUnlessConfirmed`, `TestOnlyChargerOfARemovedCircuitKeepsItsBounds`, and the scripts `leads-circuit-rename-drops-offline-limit` and `leads-depot-rename-skips-meter-confirmation`.
+  `TestDepotThatReturnsUnderOtherIDsOmitsNothingUnlessConfirmed`, `TestOnlyChargerOfARemovedCircuitKeepsItsBounds`, `TestBaseLoadLeavesNoPanelUnlessConfirmed`, and the scripts `leads-circuit-rename-drops-offline-limit`, `leads-depot-rename-skips-meter-confirmation` and `topology-rename*`.
 - **Cost:** Two harmless writes now need `allow_loosening`: one that removes a branch and adds a larger one below the same parent, and a new depot that equals a removed one but for an omitted field. The fix takes effect at version 6.

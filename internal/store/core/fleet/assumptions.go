@@ -111,7 +111,7 @@ func (c *assumptionCheck) checkDepot(edit *DepotEdit, destinations []*DepotEdit)
 		successor, exists := successors[circuit.Id]
 		if hasLostCircuit = hasLostCircuit || !exists; exists {
 			c.checkSuccessor(edit, circuit, successor)
-			c.checkParent(circuit, successor, successors[circuit.Parent])
+			c.checkParent(circuit, successor, successors[successors.findPairedAncestor(edit, circuit)])
 		}
 	}
 	if hasLostCircuit {
@@ -129,7 +129,7 @@ func (c *assumptionCheck) checkSuccessor(edit *DepotEdit, circuit *wire.Circuit,
 	}
 }
 
-// checkParent finds a circuit whose load no longer counts on the successor of its former parent.
+// checkParent finds a circuit whose load no longer counts on the successor of its nearest former ancestor that has one.
 func (c *assumptionCheck) checkParent(before *wire.Circuit, after, parent circuitSuccessor) {
 	if parent.destination == after.destination && !after.destination.GetNewView().CoversCircuit(&wire.Scope{Circuit: parent.circuit.Id}, after.circuit.Id) {
 		c.addLostAncestor(topology.NameCircuit(after.destination.ID, after.circuit.Id), "parent", before.Parent, cmp.Or(after.circuit.Parent, "none"))

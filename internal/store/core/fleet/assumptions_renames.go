@@ -15,6 +15,17 @@ func (c *assumptionCheck) checkLostCircuits(edit *DepotEdit, successors successo
 			addedBaseLoadAmps -= int64(circuit.MaxBaseLoadAmps)
 		}
 	}
+	baseLoads := map[*wire.Depot]map[string]int32{}
+	getBaseLoad := func(config *wire.Depot, circuitID string) int32 {
+		if baseLoads[config] == nil {
+			baseLoads[config] = listBaseLoads(config)
+		}
+		return baseLoads[config][circuitID]
+	}
+	losesBaseLoad := func(id string) bool {
+		successor, exists := successors[id]
+		return exists && getBaseLoad(successor.destination.NewConfig, successor.circuit.Id) < getBaseLoad(edit.OldConfig, id)
+	}
 	for _, circuit := range edit.OldConfig.Circuits {
 		_, hasChargers := commonAncestors[circuit.Id]
 		switch _, exists := successors[circuit.Id]; {
@@ -23,11 +34,20 @@ func (c *assumptionCheck) checkLostCircuits(edit *DepotEdit, successors successo
 			c.loosenings = append(c.loosenings, newRemoval(edit.ID, circuit, "rating_amps", circuit.RatingAmps, "the circuit is removed, and its chargers share no other"))
 		// A removed depot has no circuit left that could carry this load.
 		case circuit.MaxBaseLoadAmps > 0 && (edit.NewConfig != nil || len(commonAncestors) > 0):
-			if addedBaseLoadAmps -= int64(circuit.MaxBaseLoadAmps); addedBaseLoadAmps < 0 {
+			if addedBaseLoadAmps -= int64(circuit.MaxBaseLoadAmps); addedBaseLoadAmps < 0 || losesBaseLoad(successors.findPairedAncestor(edit, circuit)) {
 				c.loosenings = append(c.loosenings, newLostBaseLoad(edit.ID, circuit))
 			}
 		}
 	}
+}
+
+// listBaseLoads returns the base load of each circuit, that of its descendants included.
+func listBaseLoads(config *wire.Depot) map[string]int32 {
+	amps, children := map[string]int32{}, groupByParent(config)
+	for _, circuit := range config.Circuits {
+		amps[circuit.Id], _ = sumBaseLoad(circuit, children)
+	}
+	return amps
 }
 
 func newLostBaseLoad(depotID string, circuit *wire.Circuit) topology.Loosening {

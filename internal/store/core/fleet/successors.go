@@ -181,3 +181,13 @@ func (t successorTable) listNewIDs(destination *DepotEdit) map[string]string {
 	}
 	return newIDs
 }
+
+// findPairedAncestor returns the id of the nearest circuit above one of edit's old config that has a successor, or "".
+func (t successorTable) findPairedAncestor(edit *DepotEdit, circuit *wire.Circuit) string {
+	for _, id := range edit.OldPaths[circuit.Id][1:] {
+		if _, exists := t[id]; exists {
+			return id
+		}
+	}
+	return ""
+}

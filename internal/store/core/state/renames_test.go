@@ -187,3 +187,19 @@ func TestRenameInTheLogOfAnEarlierReleaseIsReplayed(t *testing.T) {
 	h.downgradeToVersion5()
 	h.requireSaved(parseSiteChange("n r/x/S3:a"))
 }
+
+func TestBaseLoadLeavesNoPanelUnlessConfirmed(t *testing.T) {
+	for after, refusedField := range map[string]string{
+		"n r/p:a r/p/g/B2:": "", "n r/p:a r/p/B1:": "", "n r/p:a r/f/B1:": "parent", "n r/p:a r/g/B1:": "parent", "n r/q:a r/g/B2:": "parent", "n r/p:a r/B2:": "parent",
+	} {
+		h := newHarness(t)
+		h.requireSaved(parseSiteChange("n r/p:a r/p/f/B1:"))
+		assert.Equal(t, refusedField, h.submitWrite(parseSiteChange(after)).Refusal.GetField(), after)
+	}
+
+	h := newHarness(t)
+	h.requireSaved(parseSiteChange("n r/p:a r/p/B1:"))
+	write := parseSiteChange("n r/p:a r/B2:")
+	write.GetTopology().PutDepots[0].Circuits[2].MaxBaseLoadAmps++
+	h.requireRefused(write, wire.Refusal_CODE_CONFLICT, "max_base_load_amps")
+}
