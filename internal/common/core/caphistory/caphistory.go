@@ -53,13 +53,18 @@ func IsInScope(period *wire.CapPeriod, depotID string, span *wire.DepotSpan) boo
 	case scope.Depot != "":
 		return scope.Depot == depotID && !period.LacksCircuit
 	default:
-		for key, value := range scope.Labels {
-			if actual, exists := span.Labels[key]; (!exists || actual != value) && !slices.Contains(span.VaryingLabelKeys, key) {
-				return false
-			}
-		}
-		return true
+		return MayHaveLabels(span, scope.Labels)
 	}
+}
+
+// MayHaveLabels reports whether a depot had labels during span, or may have if the span is a merged one.
+func MayHaveLabels(span *wire.DepotSpan, labels map[string]string) bool {
+	for key, value := range labels {
+		if actual, exists := span.Labels[key]; (!exists || actual != value) && !slices.Contains(span.VaryingLabelKeys, key) {
+			return false
+		}
+	}
+	return true
 }
 
 // LoadLocation returns UTC for a time zone that this build does not know.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/planning"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -30,7 +31,9 @@ type Query struct {
 	IsVisible func(entry *wire.AuditEntry, rule *wire.Rule, chargerDepotID string) bool
 	// IsDepotVisible is set beside IsVisible, and decides for planning items.
 	IsDepotVisible func(entry *wire.AuditEntry, depotID string) bool
-	IsCanceled     func() bool
+	// HasDenialInDoubt is set beside them too. They set its target when they refuse for lack of the labels of the entry's time.
+	HasDenialInDoubt *bool
+	IsCanceled       func() bool
 }
 
 // Read takes a snapshot of facts.Collection that is no newer than the trail.
@@ -93,11 +96,14 @@ func (q *Query) fillPage(result *wire.ReadResult, entries iter.Seq[facts.Fact]) 
 			if err := entry.UnmarshalVT(fact.Data); err != nil {
 				return fmt.Errorf("decode audit entry %d: %w", fact.Number, err)
 			}
+			tier := entry.GetTier()
 			if q.selectEntry(entry) {
 				if result.Truncated = len(result.AuditEntries) == q.PageSize || pageBytes >= maxPageBytes; result.Truncated {
 					break
 				}
 				result.AuditEntries, pageBytes = append(result.AuditEntries, entry), pageBytes+len(fact.Data)
+			} else if q.HasDenialInDoubt != nil && *q.HasDenialInDoubt {
+				addHiddenEntry(result, tier, entry)
 			}
 		}
 		if len(result.AuditEntries) < q.PageSize || fact.Number == result.AuditEntries[q.PageSize-1].Number {
@@ -107,8 +113,21 @@ func (q *Query) fillPage(result *wire.ReadResult, entries iter.Seq[facts.Fact]) 
 	return nil
 }
 
+// addHiddenEntry extends the page's one gap of tier to an entry that the caller might have been allowed to see.
+func addHiddenEntry(result *wire.ReadResult, tier string, entry *wire.AuditEntry) {
+	index := slices.IndexFunc(result.AuditGaps, func(gap *wire.AuditGap) bool { return gap.Tier == tier })
+	if index < 0 {
+		index, result.AuditGaps = len(result.AuditGaps), append(result.AuditGaps, &wire.AuditGap{Tier: tier, AfterNumber: entry.Number})
+	}
+	gap := result.AuditGaps[index]
+	gap.AfterNumber, gap.Number, gap.UnixMicros = min(gap.AfterNumber, entry.Number-1), max(gap.Number, entry.Number), max(gap.UnixMicros, entry.UnixMicros)
+}
+
 // selectEntry removes the rules and items that the caller may not see, and reports whether the entry belongs in the page.
 func (q *Query) selectEntry(entry *wire.AuditEntry) bool {
+	if q.HasDenialInDoubt != nil {
+		*q.HasDenialInDoubt = false
+	}
 	switch {
 	case q.Filter.GetRuleId() != "" && q.Filter.RuleId != entry.Rule.GetId():
 		return false

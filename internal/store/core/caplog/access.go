@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/facts"
@@ -19,6 +20,16 @@ type AccessHistory struct {
 	// spans has, by depot id, the accessible ones that end at or after loadedFrom.
 	spans      map[string][]*wire.DepotSpan
 	loadedFrom int64
+	// unknownSpans has, by depot id, the merged ones that may have been accessible. losses has the times of the deleted ones.
+	unknownSpans map[string][]*wire.DepotSpan
+	losses       []*wire.FactLoss
+	// HasDenialInDoubt is set when a method returns false for lack of the labels. The caller resets it.
+	HasDenialInDoubt bool
+}
+
+// mayHaveSelected is false without labels, which select no depot.
+func mayHaveSelected(labels map[string]string, span *wire.DepotSpan) bool {
+	return len(labels) > 0 && caphistory.MayHaveLabels(span, labels)
 }
 
 // NewAccessHistory reads spans only once they are needed. After its use, check r.GetError.
@@ -33,11 +44,16 @@ func (a *AccessHistory) loadSpans(unixMicros int64) {
 	if a.loadedFrom = math.MinInt64; a.spans == nil {
 		a.loadedFrom = unixMicros - firstLookback.Microseconds()
 	}
-	a.spans = map[string][]*wire.DepotSpan{}
+	a.spans, a.unknownSpans = map[string][]*wire.DepotSpan{}, map[string][]*wire.DepotSpan{}
+	if log := a.reader.openLog(findStream(spanClass, false)); log != nil {
+		a.losses = log.ListLosses()
+	}
 	records, _ := a.reader.readSpans(facts.Selection{From: a.loadedFrom})
 	for _, record := range records {
 		if a.reader.Caller.CanAccessDepot(record.DepotId, record.Span.Labels) {
 			a.spans[record.DepotId] = append(a.spans[record.DepotId], record.Span)
+		} else if mayHaveSelected(a.reader.Caller.Labels, record.Span) {
+			a.unknownSpans[record.DepotId] = append(a.unknownSpans[record.DepotId], record.Span)
 		}
 	}
 }
@@ -60,17 +76,40 @@ func (a *AccessHistory) CouldAccessDepot(change *wire.AuditEntry, depotID string
 		return true
 	}
 	a.loadSpans(change.UnixMicros)
-	return slices.ContainsFunc(a.spans[depotID], func(span *wire.DepotSpan) bool { return a.hasChange(span, change) })
+	hasChange := func(span *wire.DepotSpan) bool { return a.hasChange(span, change) }
+	if slices.ContainsFunc(a.spans[depotID], hasChange) {
+		return true
+	}
+	if slices.ContainsFunc(a.unknownSpans[depotID], hasChange) || len(a.reader.Caller.Labels) > 0 && a.hasLostSpans(change) {
+		a.HasDenialInDoubt = true
+	}
+	return false
+}
+
+func (a *AccessHistory) hasLostSpans(change *wire.AuditEntry) bool {
+	return slices.ContainsFunc(a.losses, func(loss *wire.FactLoss) bool {
+		return loss.Start <= change.UnixMicros && change.UnixMicros <= loss.End
+	})
 }
 
 // CouldAccessLabels reports whether the token's limits included any depot that had labels at change.
 func (a *AccessHistory) CouldAccessLabels(change *wire.AuditEntry, labels map[string]string) bool {
 	a.loadSpans(change.UnixMicros)
-	scope := &rules.Scope{Labels: labels}
-	for _, spans := range a.spans {
-		if slices.ContainsFunc(spans, func(span *wire.DepotSpan) bool { return a.hasChange(span, change) && scope.MatchesLabels(span.Labels) }) {
-			return true
+	hasSpan := func(spansByDepot map[string][]*wire.DepotSpan, isSelected func(*wire.DepotSpan) bool) bool {
+		for _, spans := range spansByDepot {
+			if slices.ContainsFunc(spans, func(span *wire.DepotSpan) bool { return a.hasChange(span, change) && isSelected(span) }) {
+				return true
+			}
 		}
+		return false
+	}
+	scope := &rules.Scope{Labels: labels}
+	if hasSpan(a.spans, func(span *wire.DepotSpan) bool { return scope.MatchesLabels(span.Labels) }) {
+		return true
+	}
+	isPossible := func(span *wire.DepotSpan) bool { return mayHaveSelected(labels, span) }
+	if a.hasLostSpans(change) || hasSpan(a.spans, isPossible) || hasSpan(a.unknownSpans, isPossible) {
+		a.HasDenialInDoubt = true
 	}
 	return false
 }

@@ -16,6 +16,8 @@ import (
 // maxMergedNumberSpan keeps a merge from reaching across a restore, at which the numbers jump by far more.
 const maxMergedNumberSpan = 1 << 22
 
+const rareChangeDivisor = 4
+
 // mergeRecord makes earlier stand for later too, or reports that it cannot.
 type mergeRecord func(earlier, later *wire.CapRecord) (isMerged bool)
 
@@ -35,7 +37,8 @@ func (s *stream) selectMerge() func(kv.Reader, []facts.Fact) ([]facts.Fact, erro
 		}
 		switch class {
 		case spanClass:
-			return mergeWindow(window, mergeSpans), nil
+			isRare := findRareLabelChanges(window)
+			return mergeWindow(window, func(earlier, later *wire.CapRecord) bool { return !isRare[later] && mergeSpans(earlier, later) }), nil
 		case briefExcess, frequentExcess:
 			return mergeWindow(window, mergeBriefExcesses), nil
 		}
@@ -139,15 +142,62 @@ func mergeSpans(earlier, later *wire.CapRecord) bool {
 	if a == nil || a.End != b.Start || a.TimeZone != b.TimeZone {
 		return false
 	}
-	varying := slices.Concat(a.VaryingLabelKeys, b.VaryingLabelKeys)
-	for _, key := range slices.AppendSeq(slices.Collect(maps.Keys(a.Labels)), maps.Keys(b.Labels)) {
-		valueA, isInA := a.Labels[key]
-		if valueB, isInB := b.Labels[key]; valueA != valueB || isInA != isInB {
-			varying = append(varying, key)
-		}
-	}
+	varying := slices.Concat(a.VaryingLabelKeys, b.VaryingLabelKeys, listChangedKeys(a.Labels, b.Labels))
 	slices.Sort(varying)
 	a.End, a.EndRevision, a.VaryingLabelKeys = b.End, b.EndRevision, slices.Compact(varying)
 	maps.DeleteFunc(a.Labels, func(key, _ string) bool { return slices.Contains(a.VaryingLabelKeys, key) })
 	return true
+}
+
+func listChangedKeys(a, b map[string]string) (keys []string) {
+	for key, valueA := range a {
+		if valueB, exists := b[key]; !exists || valueA != valueB {
+			keys = append(keys, key)
+		}
+	}
+	for key := range b {
+		if _, exists := a[key]; !exists {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// findRareLabelChanges returns the spans of window that start with a change of a label that rarely changes in their depot.
+// They are at most a rareChangeDivisor-th of a depot's spans, so a merge that keeps those changes still frees most of the space.
+func findRareLabelChanges(window []*wire.CapRecord) map[*wire.CapRecord]bool {
+	type depotChanges struct {
+		latest    *wire.DepotSpan
+		spanCount int
+		byKey     map[string][]*wire.CapRecord
+	}
+	depots := map[string]*depotChanges{}
+	for _, record := range window {
+		if record.Span == nil {
+			continue
+		}
+		if depots[record.DepotId] == nil {
+			depots[record.DepotId] = &depotChanges{latest: record.Span, byKey: map[string][]*wire.CapRecord{}}
+		}
+		depot := depots[record.DepotId]
+		for _, key := range listChangedKeys(depot.latest.Labels, record.Span.Labels) {
+			depot.byKey[key] = append(depot.byKey[key], record)
+		}
+		depot.latest, depot.spanCount = record.Span, depot.spanCount+1
+	}
+	isRare := map[*wire.CapRecord]bool{}
+	for _, depot := range depots {
+		freeCount := depot.spanCount / rareChangeDivisor
+		for _, key := range slices.SortedFunc(maps.Keys(depot.byKey), func(a, b string) int {
+			return cmp.Or(cmp.Compare(len(depot.byKey[a]), len(depot.byKey[b])), cmp.Compare(a, b))
+		}) {
+			if freeCount -= len(depot.byKey[key]); freeCount < 0 {
+				break
+			}
+			for _, record := range depot.byKey[key] {
+				isRare[record] = true
+			}
+		}
+	}
+	return isRare
 }

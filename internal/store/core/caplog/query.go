@@ -61,12 +61,18 @@ func (r *Reader) runQuery(filter *wire.CapHistoryFilter, searched facts.Selectio
 		depotIDs: map[string]bool{}, tiers: map[string]bool{}, labelKeys: map[string]bool{}, totals: map[totalKey]*queriedTotal{},
 	}
 	q.allSpans, q.restores = r.readSpans(searched)
+	// mergedLabels covers the spans of which a merge has dropped a label that the caller's access depends on.
+	mergedLabels := &wire.CapGap{Cause: wire.CapGap_CAUSE_DISPLACED, DisplacedClass: spanClass, Start: math.MaxInt64}
 	for _, record := range q.allSpans {
-		if (filter.DepotId == "" || filter.DepotId == record.DepotId) && r.Caller.CanAccessDepot(record.DepotId, record.Span.Labels) {
+		switch span := record.Span; {
+		case filter.DepotId != "" && filter.DepotId != record.DepotId:
+		case r.Caller.CanAccessDepot(record.DepotId, span.Labels):
 			q.spans[record.DepotId], q.HasDepot = append(q.spans[record.DepotId], record), true
+		case mayHaveSelected(r.Caller.Labels, span):
+			mergedLabels.Start, mergedLabels.End = min(mergedLabels.Start, span.Start), max(mergedLabels.End, span.End)
 		}
 	}
-	losses := q.listLosses()
+	losses := append(q.listLosses(), mergedLabels)
 	q.addPeriods(searched)
 	q.addExcesses()
 	q.addGaps()

@@ -194,6 +194,42 @@ func TestRelabellingEvictsNoHistoryButThatOfRulesByTheChangedLabel(t *testing.T)
 	assert.Contains(t, tariff[1], "DISPLACED")
 }
 
+func TestMergeKeepsARareChangeOfALabelAndShowsLimitedTokensTheRest(t *testing.T) {
+	h := newHarness(t)
+	h.connectController("a", 1)
+	for tokenID, labels := range map[string]map[string]string{"west": {"region": "west"}, "day": {"tariff": "day"}, "other": {"region": "south"}} {
+		limited := newToken(tokenID, "viewer")
+		limited.Labels = labels
+		h.requireSaved(newTokenWrite(limited))
+	}
+	depots := append(newFleet(400, 0), newDepot("north", "n1", "n2"))
+	for number := range 60 {
+		for _, depot := range depots {
+			depot.Labels = map[string]string{"region": "east", "tariff": []string{"day", "night"}[number%2], "note": strings.Repeat("x", 60)}
+			if number >= 10 {
+				depot.Labels["region"] = "west"
+			}
+		}
+		h.requireSaved(allowLoosening(newTopologyWrite(nil, depots...)))
+		h.requireSaved(newRuleWrite("utility", "curtail", newRule("utility", northScope)))
+		h.observeFor(time.Second, "north")
+	}
+	expected := h.formatTimeline("west", &wire.CapHistoryFilter{DepotId: "north"})
+
+	h.storeFactsWithin(24)
+
+	for tokenID, expectedCount := range map[string]int{"west": 50, "other": 0} {
+		page := h.readStoredAudit(tokenID, &wire.AuditFilter{RuleId: "curtail"})
+		assert.Len(t, page.AuditEntries, expectedCount, tokenID)
+		assert.Empty(t, page.AuditGaps, tokenID)
+	}
+	assert.Equal(t, expected, h.formatTimeline("west", &wire.CapHistoryFilter{DepotId: "north"}))
+	page := h.readStoredAudit("day", &wire.AuditFilter{RuleId: "curtail"})
+	assert.Less(t, len(page.AuditEntries), 30)
+	assert.Len(t, page.AuditGaps, 1)
+	assert.Contains(t, strings.Join(h.formatTimeline("day", &wire.CapHistoryFilter{DepotId: "north"}), "\n"), "DISPLACED")
+}
+
 func TestRecordsExpireAfterTheRetentionAndLeaveAGap(t *testing.T) {
 	h := newFleetHarness(t)
 	h.requireSaved(newRuleWrite("utility", "curtail", newRule("utility", northScope)))

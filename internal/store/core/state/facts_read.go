@@ -72,7 +72,7 @@ func (s *State) readAudit(reader *caplog.Reader, filter *wire.AuditFilter) (*wir
 	}
 	query := audit.Query{Filter: filter, PageSize: getPageSize(filter.GetLimit()), IsCanceled: s.isQueryCanceled}
 	if permission := reader.NewAccessHistory(); reader.Caller.IsLimited() {
-		query.IsDepotVisible = permission.CouldAccessDepot
+		query.IsDepotVisible, query.HasDenialInDoubt = permission.CouldAccessDepot, &permission.HasDenialInDoubt
 		query.IsVisible = func(entry *wire.AuditEntry, rule *wire.Rule, chargerDepotID string) bool {
 			switch scope := rule.Scope; {
 			case scope.Charger != "":
