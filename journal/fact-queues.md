@@ -25,6 +25,27 @@ An entry still drops facts at an excess of 1 GiB, which bounds the memory under 
 Ended rules are deleted 1,000 in an entry, so a million that end at once make over 1 GiB of facts within seconds. My first version paused that while a queue was overfull.
 But a restore replays the log without its confirmations, and so has other queue sizes. It would have deleted other rules at other revisions. The leader now marks each entry with `defers_expiry` instead.
 
+## What took the transfer's turn after a takeover
+
+With 600,000 chargers, a restart of the controllers kept the operators' queue full for 30 s. `BenchmarkTransferDuringTakeover` reproduces that with three stores in one process:
+four controllers send the first reports of all depots, while rule changes make 10 MB/s of audit entries.
+
+Each charger's energy and event cost the record store's one applier about 30 µs together, mostly in Pebble's lookups. Each controller kept two batches of 512 KiB in the log, so any other
+command waited for about 2 s. The transfer sent 1 MiB, waited for it, and waited again for its own replica. So it got a twentieth of the rate that it needed.
+
+Now a client's batch of reports has 64 KiB, the leader admits 256 KiB of the controllers' reports at a time, and the transfer takes a quarter of its backlog, up to 6 MiB.
+I measured the three only together. On 4 cores of a shared machine, old and new alternately, both with the queues that drop nothing:
+
+| Chargers | Build | Fullest queue | Rule batches a second, of 10 offered | Slowest billing command | All reports |
+|---|---|---|---|---|---|
+| 300,000, three runs | Before | 1.04 to 1.24 | 5.4 to 5.8 | 2.3 to 3.0 s | 12.8 to 14.4 s |
+| | After | 0.39 to 0.44 | 9.3 to 9.4 | 0.46 to 0.62 s | 11.6 to 14.4 s |
+| 600,000, one run | Before | 1.12 | 3.1 | 2.7 s | 27 s |
+| | After | 0.43 | 8.5 | 0.54 s | 31 s |
+
+A fill of 0.4 is the 2 s that a confirmation takes at this rate. This was not repeated on 16 machines.
+Sites are outside the window, since their billing messages share a stream with their reports. So hundreds that return at once can still delay the transfer, which then holds routine writes back.
+
 ## Costs
 
 - When the record store fails during a backlog, or the control leader changes during its outage, batches get 429 for up to 15 s.

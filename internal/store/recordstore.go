@@ -61,6 +61,10 @@ func (c recordControl) GetClusterVersion() uint32 {
 	return readState(c.machine, (*state.State).GetClusterVersion)
 }
 
+func (c recordControl) GetRetentionUnixMicros() int64 {
+	return readState(c.machine, (*state.State).GetRetentionUnixMicros)
+}
+
 func (c recordControl) CommitGroupChange(ctx context.Context, leaderTerm uint64, change *wire.RecordGroupChange) error {
 	term, _ := c.machine.getTerm()
 	if term == nil || term.number != leaderTerm {

@@ -394,9 +394,11 @@ type RecordEntry struct {
 	// The leader's limit for BillingTotals.size_bytes.
 	BillingQuotaBytes uint64 `protobuf:"varint,5,opt,name=billing_quota_bytes,json=billingQuotaBytes,proto3" json:"billing_quota_bytes,omitempty"`
 	// The proposer's term. With number, it identifies the proposal.
-	Term          uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Term uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
+	// From version 6: the store's clock less its recent jumps. No event expires by a later time.
+	RetentionUnixMicros int64 `protobuf:"varint,20,opt,name=retention_unix_micros,json=retentionUnixMicros,proto3" json:"retention_unix_micros,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RecordEntry) Reset() {
@@ -467,6 +469,13 @@ func (x *RecordEntry) GetBillingQuotaBytes() uint64 {
 func (x *RecordEntry) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *RecordEntry) GetRetentionUnixMicros() int64 {
+	if x != nil {
+		return x.RetentionUnixMicros
 	}
 	return 0
 }
@@ -1226,7 +1235,7 @@ const file_ampgrant_wire_v1_records_proto_rawDesc = "" +
 	"\abilling\x18\x02 \x01(\v2 .ampgrant.wire.v1.BillingCommandH\x00R\abilling\x128\n" +
 	"\x06energy\x18\x03 \x01(\v2\x1e.ampgrant.wire.v1.EnergyReportH\x00R\x06energy\x127\n" +
 	"\x06events\x18\x04 \x01(\v2\x1d.ampgrant.wire.v1.EventReportH\x00R\x06eventsB\x06\n" +
-	"\x04kind\"\xee\x01\n" +
+	"\x04kind\"\xa2\x02\n" +
 	"\vRecordEntry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vunix_micros\x18\x02 \x01(\x03R\n" +
@@ -1234,7 +1243,8 @@ const file_ampgrant_wire_v1_records_proto_rawDesc = "" +
 	"\bcommands\x18\x03 \x03(\v2\x1f.ampgrant.wire.v1.RecordCommandR\bcommands\x12\x16\n" +
 	"\x06number\x18\x04 \x01(\x04R\x06number\x12.\n" +
 	"\x13billing_quota_bytes\x18\x05 \x01(\x04R\x11billingQuotaBytes\x12\x12\n" +
-	"\x04term\x18\x06 \x01(\x04R\x04term\"\xc4\x02\n" +
+	"\x04term\x18\x06 \x01(\x04R\x04term\x122\n" +
+	"\x15retention_unix_micros\x18\x14 \x01(\x03R\x13retentionUnixMicros\"\xc4\x02\n" +
 	"\fRecordResult\x127\n" +
 	"\x04code\x18\x01 \x01(\x0e2#.ampgrant.wire.v1.RecordResult.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x129\n" +

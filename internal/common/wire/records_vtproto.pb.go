@@ -173,6 +173,7 @@ func (m *RecordEntry) CloneVT() *RecordEntry {
 	r.Number = m.Number
 	r.BillingQuotaBytes = m.BillingQuotaBytes
 	r.Term = m.Term
+	r.RetentionUnixMicros = m.RetentionUnixMicros
 	if rhs := m.Commands; rhs != nil {
 		tmpContainer := make([]*RecordCommand, len(rhs))
 		for k, v := range rhs {
@@ -729,6 +730,9 @@ func (this *RecordEntry) EqualVT(that *RecordEntry) bool {
 		return false
 	}
 	if this.Term != that.Term {
+		return false
+	}
+	if this.RetentionUnixMicros != that.RetentionUnixMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1413,6 +1417,13 @@ func (m *RecordEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RetentionUnixMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionUnixMicros))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Term != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
@@ -2274,6 +2285,9 @@ func (m *RecordEntry) SizeVT() (n int) {
 	}
 	if m.Term != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
+	}
+	if m.RetentionUnixMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetentionUnixMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3318,6 +3332,25 @@ func (m *RecordEntry) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Term |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionUnixMicros", wireType)
+			}
+			m.RetentionUnixMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionUnixMicros |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -27,7 +27,7 @@ const (
 	maxBatchBytes, maxSentBytes = 512 << 10, 1 << 20
 	// Background commands get a part of the window, and only small batches. The leader applies all
 	// clients' commands in one order, so these bound how long a charger waits while a backlog drains.
-	maxBackgroundBatchCount, maxBackgroundCommandCount = 2, 128
+	maxBackgroundBatchCount, maxBackgroundCommandCount, maxBackgroundBytes = 2, 128, 64 << 10
 )
 
 var errClosed = errors.New("the client has closed")
@@ -182,16 +182,16 @@ func (s *session) takeCallsLocked() (calls []*call) {
 		return nil
 	}
 	sizeBytes := 0
-	takeFrom := func(queue *list.List, maxCount int) {
-		for ; maxCount > 0 && queue.Len() > 0 && sizeBytes < maxBatchBytes; maxCount-- {
+	takeFrom := func(queue *list.List, maxCount, maxBytes int) {
+		for ; maxCount > 0 && queue.Len() > 0 && sizeBytes < maxBytes; maxCount-- {
 			next := queue.Front().Value.(*call)
 			s.dequeueCallLocked(next)
 			next.wasSent, sizeBytes, calls = true, sizeBytes+next.sizeBytes, append(calls, next)
 		}
 	}
-	takeFrom(&s.foregroundQueue, s.foregroundQueue.Len())
+	takeFrom(&s.foregroundQueue, s.foregroundQueue.Len(), maxBatchBytes)
 	if backgroundBatchCount < maxBackgroundBatchCount {
-		takeFrom(&s.backgroundQueue, maxBackgroundCommandCount)
+		takeFrom(&s.backgroundQueue, maxBackgroundCommandCount, min(sizeBytes+maxBackgroundBytes, maxBatchBytes))
 	}
 	return calls
 }

@@ -116,6 +116,8 @@ func (m *member) GetStatus() replica.Status {
 
 func (*member) GetClusterVersion() uint32 { return wire.Version }
 
+func (*member) GetRetentionUnixMicros() int64 { return time.Now().UnixMicro() }
+
 func (m *member) GetRecordGroup() (group *wire.RecordGroup, leaderTerm uint64) {
 	c := m.cluster
 	c.mutex.Lock()
@@ -185,7 +187,7 @@ func (m *member) start() {
 		CheckpointLogBytes: testCheckpointLogBytes, FileSystem: memberFileSystem{failing, m},
 		ReadClocks: func() replica.HostClocks { return *cmp.Or(m.frozenClocks.Load(), new(replica.ReadHostClocks())) },
 	})
-	server := localNode.NewGRPCServer(pki.RoleStore, pki.RoleGateway, pki.RoleAPI)
+	server := localNode.NewGRPCServer(pki.RoleStore, pki.RoleGateway, pki.RoleAPI, pki.RoleController)
 	store.Register(server)
 	m.store.Store(store)
 	ctx, cancel := context.WithCancel(context.Background())

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -14,6 +15,10 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/core/recordstate"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
 )
+
+// reportWindowBytes of reports take about 0.1 s to apply, and keep the applier busy while a commit takes as long. After a takeover
+// the controllers report every charger, and all other commands would wait for seconds. See journal/fact-queues.md.
+const reportWindowBytes = 256 << 10
 
 var (
 	errNotLeader      = status.Error(codes.Unavailable, "this member does not lead the record store")
@@ -26,6 +31,8 @@ type leaderTerm struct {
 	number uint64
 	ctx    context.Context
 	cancel context.CancelFunc
+	// reportWindow holds the bytes of the controllers' reports that are proposed and not applied.
+	reportWindow *semaphore.Weighted
 
 	// mutex precedes the machine's.
 	mutex sync.Mutex
@@ -33,7 +40,7 @@ type leaderTerm struct {
 	entryCount uint64
 	// formatVersion is that of the latest proposed entry.
 	formatVersion uint32
-	waiters       map[uint64]chan<- []*wire.RecordResult
+	waiters       map[uint64]func([]*wire.RecordResult)
 	leases        *outbox.LeaseTable
 	// streamNumbers has each client's latest stream.
 	streamNumbers map[uint64]uint64
@@ -47,21 +54,39 @@ type clientStream struct {
 func newLeaderTerm(g *group, number uint64) *leaderTerm {
 	position := g.machine.getPosition()
 	t := &leaderTerm{
-		group: g, number: number, entryCount: position.EntryCount, formatVersion: position.FormatVersion,
-		waiters: map[uint64]chan<- []*wire.RecordResult{}, leases: outbox.NewLeaseTable(time.Now()), streamNumbers: map[uint64]uint64{},
+		group: g, number: number, entryCount: position.EntryCount, formatVersion: position.FormatVersion, reportWindow: semaphore.NewWeighted(reportWindowBytes),
+		waiters: map[uint64]func([]*wire.RecordResult){}, leases: outbox.NewLeaseTable(time.Now()), streamNumbers: map[uint64]uint64{},
 	}
 	t.ctx, t.cancel = context.WithCancel(g.ctx)
 	return t
 }
 
-// submitCommands renews or ends the client's lease, and proposes commands. The returned channel gets
-// their results, unless the term ends first.
-func (t *leaderTerm) submitCommands(stream clientStream, commands []*wire.RecordCommand, isClosing bool) (<-chan []*wire.RecordResult, error) {
-	clusterVersion := t.group.config.Control.GetClusterVersion()
+// submitRequest returns a channel that gets the results of commands, unless the term ends first. It waits
+// until reportBytes fit the window.
+func (t *leaderTerm) submitRequest(
+	ctx context.Context, stream clientStream, commands []*wire.RecordCommand, reportBytes int, isClosing bool,
+) (<-chan []*wire.RecordResult, error) {
+	weight := int64(min(reportBytes, reportWindowBytes))
+	if weight > 0 { // Even a weight of 0 would wait for its turn.
+		if err := t.reportWindow.Acquire(ctx, weight); err != nil {
+			return nil, err
+		}
+	}
+	results := make(chan []*wire.RecordResult, 1)
+	err := t.submitCommands(stream, commands, isClosing, func(applied []*wire.RecordResult) { t.reportWindow.Release(weight); results <- applied })
+	if err != nil {
+		t.reportWindow.Release(weight)
+	}
+	return results, err
+}
+
+// submitCommands renews or ends the client's lease, and proposes commands. handleResults must not block.
+func (t *leaderTerm) submitCommands(stream clientStream, commands []*wire.RecordCommand, isClosing bool, handleResults func([]*wire.RecordResult)) error {
+	clusterVersion, retentionMicros := t.group.config.Control.GetClusterVersion(), t.group.config.Control.GetRetentionUnixMicros()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if stream.number < t.streamNumbers[stream.clientID] {
-		return nil, errStreamReplaced
+		return errStreamReplaced
 	}
 	now := time.Now()
 	t.streamNumbers[stream.clientID] = stream.number
@@ -69,15 +94,17 @@ func (t *leaderTerm) submitCommands(stream clientStream, commands []*wire.Record
 	if isClosing {
 		defer t.leases.EndLease(stream.clientID)
 	}
-	results := make(chan []*wire.RecordResult, 1)
 	if len(commands) == 0 {
-		close(results)
-		return results, nil
+		handleResults(nil)
+		return nil
 	}
 	t.formatVersion = recordstate.SelectFormatVersion(t.formatVersion, clusterVersion)
 	entry := &wire.RecordEntry{
 		FormatVersion: t.formatVersion, Term: t.number, Number: t.entryCount + 1, UnixMicros: now.UnixMicro(),
 		BillingQuotaBytes: t.group.config.BillingQuotaBytes, Commands: commands,
+	}
+	if t.formatVersion > recordstate.FirstFormatVersion {
+		entry.RetentionUnixMicros = max(retentionMicros, 1)
 	}
 	t.group.machine.mutex.Lock()
 	for _, command := range commands {
@@ -89,18 +116,19 @@ func (t *leaderTerm) submitCommands(stream clientStream, commands []*wire.Record
 		err = t.group.replica.Propose(t.number, data, getUrgency(commands))
 	}
 	if err != nil {
-		return nil, status.Errorf(codes.Unavailable, "propose: %v", err)
+		return status.Errorf(codes.Unavailable, "propose: %v", err)
 	}
-	t.entryCount, t.waiters[entry.Number] = entry.Number, results
-	return results, nil
+	t.entryCount, t.waiters[entry.Number] = entry.Number, handleResults
+	return nil
 }
 
-// maxBackgroundCommandCount is half of a client's largest batch of reports. With more, the client may have a backlog.
-const maxBackgroundCommandCount = 64
+// These are half of a client's largest batch of reports. With more, the client may have a backlog.
+const maxBackgroundCommandCount, maxBackgroundBytes = 64, 32 << 10
 
 // getUrgency lets the owners' reports, which are most entries, share few fsyncs.
 func getUrgency(commands []*wire.RecordCommand) replica.Urgency {
-	if len(commands) > maxBackgroundCommandCount || slices.ContainsFunc(commands, func(command *wire.RecordCommand) bool { return !command.IsOwnerReport() }) {
+	isLarge := len(commands) > maxBackgroundCommandCount || (&wire.RecordRequests{Commands: commands}).SizeVT() > maxBackgroundBytes
+	if isLarge || slices.ContainsFunc(commands, func(command *wire.RecordCommand) bool { return !command.IsOwnerReport() }) {
 		return replica.Routine
 	}
 	return replica.Background
@@ -110,7 +138,7 @@ func (t *leaderTerm) deliverResults(entryNumber uint64, results []*wire.RecordRe
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if waiter := t.waiters[entryNumber]; waiter != nil {
-		waiter <- results
+		waiter(results)
 		delete(t.waiters, entryNumber)
 	}
 }

@@ -129,7 +129,12 @@ func (s service) receiveBatches(ctx context.Context, term *leaderTerm, stream rp
 			batch.refusals = append(batch.refusals, refusal)
 			return refusal != nil
 		})
-		if batch.results, err = term.submitCommands(identity, accepted, requests.IsClosing); err != nil {
+		// A site has its own pace, and its billing messages must not wait behind its reports.
+		reportBytes := 0
+		if caller.Role == pki.RoleController {
+			reportBytes = sizeBytes
+		}
+		if batch.results, err = term.submitRequest(ctx, identity, accepted, reportBytes, requests.IsClosing); err != nil {
 			return err
 		}
 		if isHeartbeat := sizeBytes == 0; isHeartbeat {

@@ -43,6 +43,8 @@ type Control interface {
 	GetRecordGroup() (group *wire.RecordGroup, leaderTerm uint64)
 	// GetClusterVersion returns the version of the local state.
 	GetClusterVersion() uint32
+	// GetRetentionUnixMicros returns the time by which records expire, or 0 for an empty state.
+	GetRetentionUnixMicros() int64
 	// CommitGroupChange returns once change is applied, or leaderTerm has ended.
 	CommitGroupChange(ctx context.Context, leaderTerm uint64, change *wire.RecordGroupChange) error
 	// AuthorizeAdmin returns nil if caller may read and change the billing outbox.

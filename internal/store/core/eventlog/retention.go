@@ -2,6 +2,7 @@ package eventlog
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -13,6 +14,8 @@ type Retention struct {
 	Age       time.Duration
 	SizeBytes int64
 	StepCount uint64
+	// MaxUnixMicros, unless it is 0, bounds the time by which events expire, since a report's clock may be ahead.
+	MaxUnixMicros int64
 }
 
 // DefaultRetention is part of the format: all members must apply the same.
@@ -22,7 +25,7 @@ var DefaultRetention = Retention{Age: 7 * 24 * time.Hour, SizeBytes: 512 << 20, 
 const ageStep = time.Hour
 
 func (a *application) deleteOldest(retention Retention) (err error) {
-	log, oldestKept := a.log, a.report.UnixMicros-retention.Age.Microseconds()
+	log, oldestKept := a.log, min(a.report.UnixMicros, cmp.Or(retention.MaxUnixMicros, math.MaxInt64))-retention.Age.Microseconds()
 	isFull := log.SizeBytes > retention.SizeBytes
 	if log.Count == log.DeletedCount || !isFull && log.OldestUnixMicros >= oldestKept-ageStep.Microseconds() {
 		return nil

@@ -3,6 +3,7 @@ package facts_test
 import (
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -246,4 +247,28 @@ func TestOnlyAppendsAreRefusedOnALowDisk(t *testing.T) {
 			require.NoError(t, err)
 		}
 	}
+}
+
+func TestBacklogGetsLargerBatchesThatStayValid(t *testing.T) {
+	queue, store := facts.NewQueue(newStream(1, 1<<30, 1<<30)), &kv.Memory{}
+	random := rand.NewChaCha8([32]byte{})
+	for number := uint64(1); number <= 300; number++ {
+		data := buildData(number, map[bool]int{false: 100 << 10, true: 5 << 20}[number == 100])
+		_, _ = random.Read(data[8:])
+		queue.Append(migrate.Version6, number, data)
+	}
+	for batchCount := 0; ; batchCount++ {
+		batch, err := newPending(queue).BuildAppendBatch(newReader(store))
+		if require.NoError(t, err); batch == nil {
+			assert.Less(t, batchCount, 8)
+			break
+		}
+		require.NoError(t, collection.Validate(batch))
+		_, err = collection.Apply(store, batch)
+		require.NoError(t, err)
+	}
+	queue.Confirm(300, 0)
+	log, err := facts.OpenLog(&queue, newReader(store), 0)
+	require.NoError(t, err)
+	assert.Len(t, listNumbers(t, log, facts.Selection{}), 300)
 }

@@ -9,8 +9,12 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
 )
 
-// maxAppendBytes keeps a batch from delaying the record store's other producers, and leaves room for one large fact.
-const maxAppendBytes = 1 << 20
+// A batch takes a backlogDivisor-th of the queues, within these bounds before compression. Small batches
+// delay the record store's other producers less, and large ones keep up although each waits for those.
+const (
+	minAppendBytes, maxAppendBytes = 1 << 20, 6 << 20
+	backlogDivisor                 = 4
+)
 
 // Pending is a copy of the control state's queues.
 type Pending struct {
@@ -25,7 +29,12 @@ type Pending struct {
 // BuildAppendBatch returns the next facts and losses that records lacks, or nil.
 // records may be stale, in which case the batch's conditions fail.
 func (p *Pending) BuildAppendBatch(records kv.Reader) (*wire.RecordBatch, error) {
-	batch, freeBytes := &wire.RecordBatch{Collection: Collection}, maxAppendBytes
+	queuedBytes := 0
+	for index := range p.Queues {
+		queuedBytes += p.Queues[index].sizeBytes
+	}
+	limitBytes := min(max(queuedBytes/backlogDivisor, minAppendBytes), maxAppendBytes)
+	batch, freeBytes := &wire.RecordBatch{Collection: Collection}, limitBytes
 	for index := 0; index < len(p.Queues) && freeBytes > 0; index++ {
 		queue := &p.Queues[index]
 		stored, err := openStoredStream(records, queue.stream.ID)
@@ -40,7 +49,15 @@ func (p *Pending) BuildAppendBatch(records kv.Reader) (*wire.RecordBatch, error)
 		}
 		count := 0
 		for ; count < len(added) && freeBytes > 0; count++ {
+			// A large fact starts a batch, so that it fits collection.MaxBatchBytes.
+			if len(added[count].Data) > minAppendBytes && freeBytes < limitBytes {
+				freeBytes = 0
+				break
+			}
 			freeBytes -= len(added[count].Data) + factOverheadBytes
+		}
+		if count == 0 && len(added) > 0 {
+			break
 		}
 		// Migrated facts may be older than a loss, so only the last batch passes that.
 		if count < len(added) {

@@ -76,6 +76,8 @@ func Apply(store kv.Writer, entry *wire.RecordEntry) (Effects, error) {
 		return effects, err
 	}
 	environment := outbox.Environment{FormatVersion: entry.FormatVersion, UnixMicros: entry.UnixMicros, QuotaBytes: entry.BillingQuotaBytes}
+	eventRetention := eventlog.DefaultRetention
+	eventRetention.MaxUnixMicros = entry.RetentionUnixMicros
 	for index, command := range entry.Commands {
 		var err error
 		if batch := command.GetBatch(); batch != nil {
@@ -87,7 +89,7 @@ func Apply(store kv.Writer, entry *wire.RecordEntry) (Effects, error) {
 		} else if report := command.GetEnergy(); report != nil {
 			effects.Results[index], err = &wire.RecordResult{}, energy.Apply(store, entry.FormatVersion, energy.DefaultRetention, report)
 		} else if report := command.GetEvents(); report != nil {
-			effects.Results[index], err = &wire.RecordResult{}, eventlog.Apply(store, entry.FormatVersion, eventlog.DefaultRetention, report)
+			effects.Results[index], err = &wire.RecordResult{}, eventlog.Apply(store, entry.FormatVersion, eventRetention, report)
 		} else {
 			err = Validate(command)
 		}

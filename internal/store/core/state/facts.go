@@ -46,12 +46,17 @@ func (s *State) CopyPendingFacts() *facts.Pending {
 	if s.isReplaying(migrate.HistoryInState) {
 		return &facts.Pending{}
 	}
-	// A clock that may be ahead must not expire records, since no correction would bring them back.
-	pending := &facts.Pending{Budgets: factBudgets, UnixMicros: s.rules.Clock.UnixMicros - max(s.clockJumps.sumMicros, 0)}
+	pending := &facts.Pending{Budgets: factBudgets, UnixMicros: s.GetRetentionUnixMicros()}
 	for _, queue := range listFactQueues(s.history.getTrail(), s.history.getCapLog()) {
 		pending.Queues = append(pending.Queues, *queue)
 	}
 	return pending
+}
+
+// GetRetentionUnixMicros returns the time by which records expire. A clock that may be ahead must
+// not expire them, since no correction would bring them back. It is read-only.
+func (s *State) GetRetentionUnixMicros() int64 {
+	return s.rules.Clock.UnixMicros - max(s.clockJumps.sumMicros, 0)
 }
 
 // ConfirmFacts is what an entry's stored_facts does, for a restore that fills the record store offline.
