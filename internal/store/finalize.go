@@ -1,11 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -15,6 +17,14 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
+)
+
+const (
+	// maxReportTransit is how long after its sender's end a report may arrive.
+	maxReportTransit = 200 * time.Millisecond
+	// finalizeTimeout covers the heartbeat of a site, which is the slowest.
+	finalizeTimeout      = wire.SiteHeartbeatInterval + 1500*time.Millisecond
+	finalizePollInterval = 100 * time.Millisecond
 )
 
 // FinalizeUpgrade raises the cluster version to that of the nodes. A repetition changes nothing.
@@ -27,8 +37,20 @@ func (s *server) FinalizeUpgrade(ctx context.Context, request *wire.FinalizeUpgr
 	if err != nil {
 		return nil, err
 	}
+	// A node that has just stopped counts as reachable until its timeout, so only later reports count.
+	since, sinceBootMicros := time.Now().Add(maxReportTransit), s.readHostClocks().BootMicros+maxReportTransit.Microseconds()
 	checkVersions := func() error {
-		return checkSameVersion(s.replica.GetStatus().Members, append(s.listNodes(), s.listSiteNodes()...))
+		members, nodes := s.replica.GetStatus().Members, s.listNodes()
+		for index := range members {
+			if members[index].HeardBootMicros < sinceBootMicros {
+				members[index].Version = 0
+			}
+		}
+		for _, node := range nodes {
+			presence, _ := s.presence.findNode(node.Name)
+			node.Reachable = node.Reachable && presence.reportedAt.After(since)
+		}
+		return checkSameVersion(members, append(nodes, s.sites.listNodes(readState(s.machine, (*state.State).ListSiteDepots), since)...))
 	}
 	if err := waitForReports(ctx, checkVersions); err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
@@ -40,13 +62,32 @@ func (s *server) FinalizeUpgrade(ctx context.Context, request *wire.FinalizeUpgr
 	return &wire.FinalizeUpgradeResponse{ClusterVersion: wire.Version}, nil
 }
 
+// listNodes returns the connected sites, and the missing one of each of depots. Only one that has reported after since is reachable.
+func (t *siteTable) listNodes(depots []state.DelegatedDepot, since time.Time) (nodes []*wire.NodeStatus) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	namesByDepot := map[string][]string{}
+	for name, link := range t.links {
+		if link.ctx.Err() == nil && since.Sub(link.reportedAt) < wire.SiteSilenceTimeout {
+			namesByDepot[link.peer.DepotID] = append(namesByDepot[link.peer.DepotID], name)
+			nodes = append(nodes, &wire.NodeStatus{Name: name, Version: link.report.Version, Reachable: link.reportedAt.After(since)})
+		}
+	}
+	for _, depot := range depots {
+		if names, owner := namesByDepot[depot.ID], depot.Owner.Name; len(names) == 0 || owner != "" && !slices.Contains(names, owner) {
+			nodes = append(nodes, &wire.NodeStatus{Name: cmp.Or(owner, "the site node of depot "+depot.ID)})
+		}
+	}
+	return nodes
+}
+
 // waitForReports repeats a failed check until every running node has reported to this member again.
 // The cluster's status shows a restarted node as ready as soon as any member has that report.
 func waitForReports(ctx context.Context, check func() error) error {
-	ctx, cancel := context.WithTimeout(ctx, nodeReportTimeout)
+	ctx, cancel := context.WithTimeout(ctx, finalizeTimeout)
 	defer cancel()
 	for {
-		if err := check(); err == nil || wait.Sleep(ctx, watchHeartbeatInterval) != nil {
+		if err := check(); err == nil || wait.Sleep(ctx, finalizePollInterval) != nil {
 			return err
 		}
 	}
@@ -75,5 +116,5 @@ func checkSameVersion(members []replica.MemberStatus, nodes []*wire.NodeStatus) 
 	if len(problems) == 0 {
 		return nil
 	}
-	return fmt.Errorf("every node must run version %d, but %s; upgrade and start each, or remove or forget it", highest, strings.Join(problems, ", "))
+	return fmt.Errorf("every node must run version %d, but %s; upgrade and start each, or remove or forget it, or take site_node out of its depot", highest, strings.Join(problems, ", "))
 }

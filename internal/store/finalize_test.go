@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
 )
 
@@ -47,4 +49,31 @@ func TestFinalizationWaitsForTheNextReportOfARestartedGateway(t *testing.T) {
 		assert.NoError(t, finalize(time.Now().Add(wire.GetHeartbeatInterval(true))))
 		assert.ErrorContains(t, finalize(time.Now().Add(time.Minute)), "gateway-1 is down or not ready")
 	})
+}
+
+func TestFinalizationNeedsASiteInEachDepotThatHasOne(t *testing.T) {
+	since := time.Now()
+	delegated := state.DelegatedDepot{ID: "north", Owner: state.ControllerID{Name: "site-north"}}
+	for name, test := range map[string]struct {
+		depot     state.DelegatedDepot
+		siteName  string
+		version   uint32
+		reportAge time.Duration
+		expected  string
+	}{
+		"upgraded owner":               {delegated, "site-north", wire.Version, -time.Second, ""},
+		"owner that has just failed":   {delegated, "site-north", wire.Version, time.Second, "site-north is down"},
+		"only a spare":                 {delegated, "spare", wire.Version, -time.Second, "site-north is down"},
+		"site that has shut down":      {state.DelegatedDepot{ID: "north"}, "site-north", wire.Version, time.Minute, "the site node of depot north is down"},
+		"earlier site without a depot": {state.DelegatedDepot{ID: "north"}, "spare", wire.Version - 1, -time.Second, "spare has version"},
+	} {
+		sites := &siteTable{links: map[string]*siteLink{test.siteName: {
+			ctx: t.Context(), peer: pki.Peer{DepotID: "north"}, report: &wire.SiteReport{Version: test.version}, reportedAt: since.Add(-test.reportAge),
+		}}}
+		if err := checkSameVersion(nil, sites.listNodes([]state.DelegatedDepot{test.depot}, since)); test.expected == "" {
+			assert.NoError(t, err, name)
+		} else {
+			assert.ErrorContains(t, err, test.expected, name)
+		}
+	}
 }

@@ -3,16 +3,21 @@ package store_test
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/common/node/nodetest"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/recordclient"
+	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
 )
 
 func (c *cluster) newRecordClient(role pki.Role, name string) *recordclient.Client {
@@ -124,6 +129,42 @@ func TestRecordGroupFollowsTheReplacementOfEveryMember(t *testing.T) {
 		c.appendBill(gateway, added.name)
 	}
 	assert.Equal(t, []string{"first", "store-2", "store-3"}, c.listBills())
+}
+
+func TestReportFromAClockThatIsAheadDeletesNoEvent(t *testing.T) {
+	c := newCluster(t, 1)
+	controller, api := c.newRecordClient(pki.RoleController, "controller-1"), c.newRecordClient(pki.RoleAPI, "api-2")
+	for index, date := range []time.Time{time.Now(), time.Now().AddDate(0, 1, 0)} {
+		event := &wire.DepotEvent{Kind: wire.DepotEvent_KIND_GAP, UnixMicros: date.UnixMicro()}
+		report := &wire.EventReport{DepotId: "north", Epoch: 1, Number: uint64(index + 1), UnixMicros: date.UnixMicro(), Events: []*wire.DepotEvent{event}}
+		retryRecordCall(c, func() (any, error) { return nil, controller.ReportEvents(t.Context(), report) })
+	}
+	page := retryRecordCall(c, func() (*wire.EventPage, error) {
+		return api.QueryEvents(t.Context(), &wire.EventQuery{AfterNumber: new(uint64)})
+	})
+	assert.False(t, page.HasGap)
+	assert.Len(t, page.Events, 2)
+}
+
+func TestFinalizationIsRefusedRightAfterAMemberHasStopped(t *testing.T) {
+	c := newCluster(t, 3)
+	// Every node must be ready, and that of c.api has no readiness check.
+	c.api.Close()
+	apiNode := nodetest.New(t, c.authority, pki.RoleAPI, "api-1")
+	apiNode.SetReadinessCheck(func() error { return nil })
+	var err error
+	c.api, err = storeclient.New(apiNode, slices.Collect(maps.Values(c.getAddresses())))
+	require.NoError(t, err)
+	defer c.api.Close()
+	finalize := func() error { _, err := c.api.FinalizeUpgrade(t.Context(), adminCaller); return err }
+	c.waitUntil(func() bool { return finalize() == nil }, "a finalization with all members")
+	leader := c.findLeader()
+	stopped := c.members["store-1"]
+	if stopped == leader {
+		stopped = c.members["store-2"]
+	}
+	stopped.stop()
+	assert.Error(t, finalize())
 }
 
 func TestRecordStoreChecksRolesAndTokens(t *testing.T) {

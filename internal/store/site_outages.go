@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/veltra-depots/ampgrant/internal/common/depotmetrics"
-	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
@@ -61,17 +60,6 @@ func (t *siteTable) findReport(depot state.DelegatedDepot) *wire.SiteReport {
 		return link.report
 	}
 	return nil
-}
-
-// listSiteNodes returns the sites that own a depot, so that an upgrade is not finalized without one of them.
-func (s *server) listSiteNodes() (nodes []*wire.NodeStatus) {
-	for _, depot := range readState(s.machine, (*state.State).ListDelegatedDepots) {
-		if depot.Owner.Name != "" {
-			version := s.sites.findReport(depot).GetVersion()
-			nodes = append(nodes, &wire.NodeStatus{Name: depot.Owner.Name, Role: string(pki.RoleSite), Version: version, Reachable: depot.Delegation.Outage == nil})
-		}
-	}
-	return nodes
 }
 
 var (

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -197,6 +198,14 @@ func TestSiteWatchesHaveNothingOfOtherDepots(t *testing.T) {
 	require.NoError(t, err)
 	expected := &wire.DirectoryUpdate{Directory: &wire.Directory{Revision: update.Directory.Revision, RevokedKeyIds: [][]byte{revokedKeyID}}}
 	assert.True(t, expected.EqualVT(update), update)
+}
+
+func TestFinalizationNamesADepotWhoseSiteDoesNotRun(t *testing.T) {
+	c := newSiteCluster(t)
+	c.waitUntil(func() bool {
+		_, err := c.api.FinalizeUpgrade(t.Context(), adminCaller)
+		return err != nil && strings.Contains(err.Error(), "the site node of depot north is down")
+	}, "a refusal that names the depot")
 }
 
 func TestSiteCannotReportForAnotherDepot(t *testing.T) {

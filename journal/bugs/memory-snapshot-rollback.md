@@ -16,3 +16,19 @@ In the second, two members are intact and must go on. Whatever they do there, th
 | Read the hypervisor's generation id or a hardware counter | That is state outside the snapshot, so it could work, but only on platforms that have one. We had no virtual machines to try it on. |
 
 We built none of these. If the leader survives, it does notice, and the member stops and rejoins (`ErrMarkDisproved`).
+
+## The remaining window
+
+A store now [notices a gap in time](../state-proof.md#a-resume-from-a-memory-snapshot) above a threshold T, and rejoins. The argument above leaves one way out: the leader could delay its answer until a rollback would be noticed.
+We worked that through, and did not build it.
+
+Let C be down, and let the leader answer a write within L of B's acknowledgement. If L < T, roll B back by a time between the two, fail A, and start C. B and C see a pause below T, and
+cannot tell this from a run without the write, in which two intact members must resume. So any protocol needs L ≥ T whenever one member is down or behind.
+
+| Choice | What it breaks |
+|---|---|
+| Raise L to the present T | With one store down, each write and each stored ceiling takes 10 s, or 1 s for only the first kind of gap. That breaks P7. |
+| Lower T to what P7 leaves for L | A failover takes half of P7's second, so T is under 0.5 s. A member that stalls for longer must then vote for nobody until all have returned. With one store down, one such stall of a leader ends all leases, and busy machines have them. |
+| Lower T, but let the stalled member vote for its last leader only | If the stalled member is that leader, it may have lost a write that only it and the stopped member had. So it must wait, as in the row above. |
+
+So without state outside the snapshot, a bounded loss after three coinciding faults can only be exchanged for an outage after one failure and a stall. `TestMemberThatResumesAtOnceFromAMemorySnapshotLosesNoWrite` stays an expected failure.

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -24,7 +25,7 @@ cluster keeps the previous release's formats, and any node can go back to that r
 		if err != nil {
 			return err
 		}
-		return s.printMessage(result, "The cluster has version %d.", result.ClusterVersion)
+		return s.printMessage(result, "The cluster has version %d. An archiver of an earlier release saves no more bases, so upgrade it too.", result.ClusterVersion)
 	})
 }
 
@@ -47,6 +48,9 @@ func (r *report) addUpgradeStatus(status *client.ClusterStatus) {
 	}
 	for _, node := range slices.Concat(status.Gateways, status.APIs) {
 		addNode(node.Name, node.Version)
+	}
+	for _, site := range status.Sites {
+		addNode(cmp.Or(site.Name, "the site node of depot "+site.Depot), site.Version)
 	}
 	switch {
 	case upgradedCount == 0 || status.ClusterVersion == 0:

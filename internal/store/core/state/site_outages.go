@@ -27,6 +27,17 @@ func (s *State) ListDelegatedDepots() (depots []DelegatedDepot) {
 	return depots
 }
 
+// ListSiteDepots is ListDelegatedDepots, with the depots that have site_node and no open delegation. Those have only an ID. It is read-only.
+func (s *State) ListSiteDepots() []DelegatedDepot {
+	depots := s.ListDelegatedDepots()
+	for _, d := range s.fleet.SortedDepots {
+		if d.Delegation == nil && d.Summary != nil && d.AllowsSite() {
+			depots = append(depots, DelegatedDepot{ID: d.ID})
+		}
+	}
+	return depots
+}
+
 // applySiteContacts takes no revision. Only the next division of the totals depends on an outage.
 func (s *State) applySiteContacts(contacts []*wire.SiteContact) {
 	for _, contact := range contacts {

@@ -61,6 +61,8 @@ type MemberStatus struct {
 	// Version, LastTerm and LastIndex are 0 if the member is unreachable.
 	Version             uint32
 	LastTerm, LastIndex uint64
+	// HeardBootMicros is this node's boot clock at the member's latest report.
+	HeardBootMicros int64
 }
 
 // IsReachable reports whether the member runs, with or without a vote. It is false for the zero value.
@@ -94,10 +96,11 @@ func (n *Node) GetStatus() Status {
 
 func (n *Node) getMemberStatus(member *replicapb.Member) MemberStatus {
 	peerStatus, lastIndex := n.buildPeerStatus(), n.log.getLast().GetIndex()
+	heardBootMicros := n.clock.host.BootMicros
 	if member.GetName() != n.config.Name {
-		peerStatus, lastIndex = n.getRecentPeerStatus(member.GetName()), 0
+		peerStatus, lastIndex, heardBootMicros = n.getRecentPeerStatus(member.GetName()), 0, 0
 		if p := n.peers.find(member.GetName()); p != nil {
-			lastIndex = p.peerStatus.GetLast().GetIndex()
+			lastIndex, heardBootMicros = p.peerStatus.GetLast().GetIndex(), p.peerStatusBootMicros
 		}
 	}
 	if n.role == raft.StateLeader {
@@ -115,6 +118,8 @@ func (n *Node) getMemberStatus(member *replicapb.Member) MemberStatus {
 		Version:    peerStatus.GetVersion(),
 		LastTerm:   peerStatus.GetLast().GetTerm(),
 		LastIndex:  peerStatus.GetLast().GetIndex(),
+
+		HeardBootMicros: heardBootMicros,
 	}
 }
 
