@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -59,57 +60,71 @@ type Recovery struct {
 // recoveredData is what a plan has found.
 type recoveredData struct {
 	state *state.State
-	// state has every write that was acknowledged before completeTime.
-	completeTime     time.Time
-	isProvenComplete bool
-	// The old members' directories and the new members' may have newer records than recordSources.
-	recordSources  []recordSource
-	oldDirectories []string
+	// logVerdict is that of the control log by itself. The state knows what an earlier recovery has lost.
+	logVerdict Verdict
+	records    *recordPlan
 }
 
-func (d recoveredData) createGeneration(members []RecoveredMember) (Recovery, error) {
+// judge returns the verdict on both groups, and the warnings about the records.
+func (d recoveredData) judge() (Verdict, []string) {
+	recordVerdict, warnings := d.records.judge()
+	return combineVerdicts(d.logVerdict.addEarlierLoss(getEarlierLossStart(d.state)), recordVerdict), warnings
+}
+
+// createGeneration updates verdict, since the members' directories may have newer records than the plan has seen.
+func (d recoveredData) createGeneration(members []RecoveredMember, verdict *Verdict) (Recovery, error) {
 	recovered := d.state
 	addresses, err := indexAddresses(members)
 	if err != nil {
 		return Recovery{}, err
 	}
 	recovery := Recovery{ClusterID: rand.Text(), RecoveredRevision: recovered.GetRevision()}
-	bearer, adminToken := token.Generate("recovery-"+strings.ToLower(recovery.ClusterID[:8]), token.RoleAdmin)
-	if d.isProvenComplete {
-		err = recovered.StartGeneration(time.Now().UnixMicro(), adminToken)
-	} else {
-		err = recovered.StartIncompleteGeneration(d.completeTime.UnixMicro(), time.Now().UnixMicro(), adminToken)
-	}
-	if err != nil {
-		return Recovery{}, err
-	}
-	recovery.MayLackWrites, recovery.DisabledTokenIDs = recovered.GetRecovery().MayLackWrites, recovered.ListDisabledTokenIDs()
-	for _, record := range recovered.BuildDirectory(true).Tokens {
-		if record.Id != adminToken.Id {
-			recovery.TokenIDs = append(recovery.TokenIDs, record.Id)
-		}
-	}
-	recovery.Revision, recovery.Token = recovered.GetRevision(), bearer
-	dataDirectories, recordDirectories := map[string]string{}, slices.Clone(d.oldDirectories)
+	dataDirectories := map[string]string{}
 	var recordMembers []records.Member
 	for _, member := range members {
-		dataDirectories[member.Name] = member.DataDirectory
-		recordDirectories, recordMembers = append(recordDirectories, member.DataDirectory), append(recordMembers, records.Member(member))
+		dataDirectories[member.Name], recordMembers = member.DataDirectory, append(recordMembers, records.Member(member))
 	}
-	previousGroup := recovered.GetRecordGroup()
-	group, warnings, err := importRecords(recovery.ClusterID, recordMembers, previousGroup.GetId(), recordDirectories, d.recordSources)
+	hasChanged, err := d.records.addDirectories(slices.Collect(maps.Values(dataDirectories)))
+	if hasChanged {
+		err = d.records.choose()
+	}
 	if err != nil {
 		return Recovery{}, err
 	}
-	if recovery.Warnings = warnings; group == nil && previousGroup.GetIsEstablished() {
-		recovery.Warnings = append(recovery.Warnings, "no copy of the record store was found, so the undelivered billing messages, the audit trail and the cap history are lost")
+	group, err := d.records.importRecords(recovery.ClusterID, recordMembers)
+	if err != nil {
+		return Recovery{}, err
 	}
-	recovered.SetRecordGroup(group)
-	recovery.ArchiveDirectories, err = replica.ReplaceCluster(dataDirectories, recovery.ClusterID, addresses, recovered.TakeSnapshot().Encode)
+	*verdict, recovery.Warnings = d.judge()
+	if err = d.startGeneration(&recovery); err == nil {
+		recovered.SetRecordGroup(group, d.records.getFormatVersion())
+		recovery.ArchiveDirectories, err = replica.ReplaceCluster(dataDirectories, recovery.ClusterID, addresses, recovered.TakeSnapshot().Encode)
+	}
 	if err != nil && len(recovery.ArchiveDirectories) == 0 {
 		_ = records.DeleteImport(recovery.ClusterID, recordMembers) // No state names what remains.
 	}
 	return recovery, err
+}
+
+// startGeneration completes recovery. Lost records hold back nothing, since no limit or token depends on them.
+func (d recoveredData) startGeneration(recovery *Recovery) (err error) {
+	bearer, adminToken := token.Generate("recovery-"+strings.ToLower(recovery.ClusterID[:8]), token.RoleAdmin)
+	if d.logVerdict.IsProvenComplete {
+		err = d.state.StartGeneration(time.Now().UnixMicro(), adminToken)
+	} else {
+		err = d.state.StartIncompleteGeneration(d.logVerdict.SourceTime.UnixMicro(), time.Now().UnixMicro(), adminToken)
+	}
+	if err != nil {
+		return err
+	}
+	recovery.MayLackWrites, recovery.DisabledTokenIDs = d.state.GetRecovery().MayLackWrites, d.state.ListDisabledTokenIDs()
+	for _, record := range d.state.BuildDirectory(true).Tokens {
+		if record.Id != adminToken.Id {
+			recovery.TokenIDs = append(recovery.TokenIDs, record.Id)
+		}
+	}
+	recovery.Revision, recovery.Token = d.state.GetRevision(), bearer
+	return nil
 }
 
 func indexAddresses(members []RecoveredMember) (map[string]string, error) {

@@ -6,9 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
 )
 
@@ -25,28 +23,21 @@ type MemberLog struct {
 type OverridePlan struct {
 	// Source is the best of the given logs.
 	Source MemberLog `json:"source"`
-	// SourceRevision belongs to its last entry, and SourceTime to the last one that it knows to be
-	// committed. A deposed leader may have appended the others after the lost writes. After an unconfirmed
-	// recovery, SourceTime is the start of what that has lost.
-	SourceRevision uint64    `json:"source_revision"`
-	SourceTime     time.Time `json:"source_time"`
+	// SourceRevision belongs to its last entry.
+	SourceRevision uint64 `json:"source_revision"`
+	Verdict
 	// Logs has each voter of Source's configuration, in name order.
 	Logs []MemberLog `json:"logs"`
 	// BetterMember names a member that reported a better log than Source.
 	BetterMember string `json:"better_member,omitempty"`
-	// IsComplete means that Source is the best of so many given logs that each acknowledged
-	// write is in one of them, unless that disk was rolled back. A report does not count: its
-	// sender may have gone on without the member that recorded it.
-	IsComplete bool `json:"is_complete"`
-	// IsProvenComplete means that the log of every voter was given too, so that a minority of old disks hides no write.
-	IsProvenComplete bool `json:"is_proven_complete"`
+	// RecordWarnings says which copies of the record store are damaged, missing or not imported.
+	RecordWarnings []string `json:"record_warnings,omitempty"`
 	// SkippedDirectories maps each directory without a usable log to the reason.
 	SkippedDirectories map[string]string `json:"skipped_directories,omitempty"`
 	// DefaultMembers are the members whose directories were given.
 	DefaultMembers []RecoveredMember `json:"-"`
 
-	recovered   *state.State
-	directories []string
+	recovered recoveredData
 }
 
 // PlanOverride compares the logs in the data directories of stopped members, for when
@@ -74,19 +65,20 @@ func PlanOverride(dataDirectories []string) (*OverridePlan, error) {
 		return nil, fmt.Errorf("no directory holds a usable log; restore a backup: %v", slices.Sorted(maps.Values(skipped)))
 	}
 	plan := compareLogs(best, logs)
-	plan.SkippedDirectories, plan.directories = skipped, dataDirectories
-	// The writes that an unconfirmed recovery has lost may still be missing.
-	if recovery := best.state.GetRecovery(); recovery.GetMayLackWrites() || recovery != nil && !best.state.IsVersionAtLeast(state.Version5) {
-		plan.IsComplete, plan.SourceTime = false, time.UnixMicro(recovery.RecoveredUnixMicros).UTC()
+	plan.SkippedDirectories, plan.SourceRevision = skipped, best.state.GetRevision()
+	plan.recovered = recoveredData{best.state, plan.Verdict, newRecordPlan(best.state, nil, logs)}
+	if err := plan.recovered.records.readDirectories(dataDirectories); err != nil {
+		return nil, err
 	}
+	plan.Verdict, plan.RecordWarnings = plan.recovered.judge()
 	return plan, nil
 }
 
-// compareLogs says what source may lack. It is the best of logs, which are of one cluster.
+// compareLogs says what source may lack. It is the best of logs, which are of one Raft group.
 func compareLogs(source *oldLog, logs []*oldLog) *OverridePlan {
 	plan := &OverridePlan{
-		Source:         MemberLog{Name: source.Name, End: &source.End, DataDirectory: source.directory},
-		SourceRevision: source.state.GetRevision(), SourceTime: source.committedTime, recovered: source.state,
+		Source:  MemberLog{Name: source.Name, End: &source.End, DataDirectory: source.directory},
+		Verdict: Verdict{SourceTime: source.committedTime},
 	}
 	byName, bestEnd, unreadCount := indexMemberLogs(logs), source.End, 0
 	for _, member := range source.Members {
@@ -139,5 +131,5 @@ func (p *OverridePlan) Execute(members []RecoveredMember) (Recovery, error) {
 			return Recovery{}, err
 		}
 	}
-	return recoveredData{p.recovered, p.SourceTime, p.IsProvenComplete, nil, p.directories}.createGeneration(members)
+	return p.recovered.createGeneration(members, &p.Verdict)
 }

@@ -57,6 +57,6 @@ func TestOverrideDatesTheLossFromTheLastCommittedEntry(t *testing.T) {
 	assert.Equal(t, committedTime.UnixMicro(), plan.SourceTime.UnixMicro())
 	_, err = plan.Execute(plan.DefaultMembers)
 	require.NoError(t, err)
-	assert.Equal(t, committedTime.UnixMicro(), plan.recovered.BuildDirectory(true).GetRecovery().GetRecoveredUnixMicros())
-	assert.Len(t, plan.recovered.ListExpectedNodes(), 2, "the uncommitted entry is kept")
+	assert.Equal(t, committedTime.UnixMicro(), plan.recovered.state.BuildDirectory(true).GetRecovery().GetRecoveredUnixMicros())
+	assert.Len(t, plan.recovered.state.ListExpectedNodes(), 2, "the uncommitted entry is kept")
 }

@@ -26,48 +26,57 @@ type RestorePlan struct {
 	ArchivedEntryCount uint64 `json:"archived_entry_count"`
 	// LogDirectory is empty unless an old log goes at least as far, and is recovered instead.
 	LogDirectory string `json:"log_directory,omitempty"`
-	// The recovered state ends at SourceRevision, and has every write that was acknowledged before SourceTime.
-	SourceRevision uint64    `json:"source_revision"`
-	SourceTime     time.Time `json:"source_time"`
-	// IsProvenComplete is as in an OverridePlan. UnreadMembers names the voters whose logs that proof lacks.
-	IsProvenComplete bool     `json:"is_proven_complete"`
-	UnreadMembers    []string `json:"unread_members,omitempty"`
+	// The recovered state ends at SourceRevision.
+	SourceRevision uint64 `json:"source_revision"`
+	Verdict
+	// UnreadMembers names the voters whose control logs are missing for a proof of completeness.
+	UnreadMembers []string `json:"unread_members,omitempty"`
 	// SkippedDirectories maps each directory whose log is not used to the reason.
 	SkippedDirectories map[string]string `json:"skipped_directories,omitempty"`
 	// Warnings has the damage of the archive.
 	Warnings []string `json:"warnings,omitempty"`
+	// RecordWarnings is as in an OverridePlan.
+	RecordWarnings []string `json:"record_warnings,omitempty"`
 
-	recovered *state.State
+	recovered recoveredData
 	// clusterID and end describe the backup with the archived entries.
 	clusterID string
 	end       replica.LogEnd
 	source    io.Closer
-	// recordSources and the replicas in logDirectories are the copies of the record store.
-	recordSources  []recordSource
-	logDirectories []string
+	// backedUpRecords are the copies of the record store in source.
+	backedUpRecords []*recordSource
 }
 
 // PlanRestore loads the backup file or the archive at path, and then the best log in logDirectories that continues
-// it. Those are data directories of stopped members, and may be missing or damaged. It changes nothing.
-func PlanRestore(path string, logDirectories []string) (*RestorePlan, error) {
+// it. Those are data directories of stopped members, and may be missing or damaged. Of recordDirectories it takes
+// only the record store. It changes nothing.
+func PlanRestore(path string, logDirectories []string, recordDirectories ...string) (*RestorePlan, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
 	}
-	plan := &RestorePlan{BackupPath: path, SkippedDirectories: map[string]string{}, logDirectories: logDirectories}
+	plan := &RestorePlan{BackupPath: path, SkippedDirectories: map[string]string{}}
 	if info.IsDir() {
 		err = plan.loadArchive(path)
 	} else {
 		err = plan.loadFile(path, info)
 	}
+	var logs []*oldLog
 	if err == nil {
-		err = plan.loadOldLogs(logDirectories)
+		logs, err = plan.readOldLogs(logDirectories)
+	}
+	if err == nil {
+		plan.recovered.logVerdict.SourceTime = getStateTime(plan.recovered.state)
+		plan.continueWithBestLog(slices.Clone(logs))
+		plan.recovered.records = newRecordPlan(plan.recovered.state, plan.backedUpRecords, logs)
+		err = plan.recovered.records.readDirectories(slices.Concat(logDirectories, recordDirectories))
 	}
 	if err != nil {
 		plan.Close()
 		return nil, err
 	}
-	plan.SourceRevision = plan.recovered.GetRevision()
+	plan.SourceRevision = plan.recovered.state.GetRevision()
+	plan.Verdict, plan.RecordWarnings = plan.recovered.judge()
 	return plan, nil
 }
 
@@ -96,9 +105,6 @@ func (p *RestorePlan) loadFile(path string, info os.FileInfo) error {
 	if err == nil {
 		_, err = p.loadBackup(backup)
 	}
-	if err == nil {
-		p.recordSources, err = listBackupRecords(backup, nil)
-	}
 	return err
 }
 
@@ -112,19 +118,26 @@ func (p *RestorePlan) loadArchive(directory string) error {
 	if err != nil {
 		return err
 	}
+	recordTime := getStateTime(replayed.state)
 	end, err := reader.Replay(controlLogIndex, func(proposals [][]byte) error {
 		err := guardedMachine{replayed}.Apply(proposals)
 		if !reader.LacksRecords {
-			p.SourceTime = getStateTime(replayed.state)
+			recordTime = getStateTime(replayed.state)
 		}
 		return err
 	})
 	if err != nil {
 		return fmt.Errorf("replay archive %s: %w; to do without its log, restore %s", directory, err, reader.BasePath)
 	}
-	p.recordSources, err = listBackupRecords(reader.Backup, reader)
+	if len(p.backedUpRecords) > 0 {
+		archived, err := p.backedUpRecords[0].appendArchive(reader, recordTime)
+		if err != nil {
+			return err
+		}
+		p.backedUpRecords = slices.Insert(p.backedUpRecords, 0, archived)
+	}
 	p.ArchivedEntryCount, p.end, p.Warnings = end.Index-p.end.Index, convertPosition(end), reader.Warnings
-	return err
+	return nil
 }
 
 func (p *RestorePlan) loadBackup(backup *archive.Backup) (*machine, error) {
@@ -136,8 +149,10 @@ func (p *RestorePlan) loadBackup(backup *archive.Backup) (*machine, error) {
 	if err := loaded.Restore(bytes.NewReader(encoded)); err != nil {
 		return nil, err
 	}
-	p.recovered, p.BackupRevision, p.clusterID = loaded.state, loaded.state.GetRevision(), backup.Manifest.ClusterId
-	p.SourceTime = getStateTime(loaded.state)
+	p.recovered.state, p.BackupRevision, p.clusterID = loaded.state, loaded.state.GetRevision(), backup.Manifest.ClusterId
+	if source := newBackupRecordSource(backup, getStateTime(loaded.state)); source != nil {
+		p.backedUpRecords = []*recordSource{source}
+	}
 	if positions := backup.Manifest.Positions; len(positions) > controlLogIndex {
 		p.end = convertPosition(positions[controlLogIndex])
 	}
@@ -152,23 +167,27 @@ func convertPosition(position *wire.LogPosition) replica.LogEnd {
 	return replica.LogEnd{Term: position.Term, Index: position.Index}
 }
 
-// loadOldLogs prefers the best of them to the backup, if it continues that.
-func (p *RestorePlan) loadOldLogs(directories []string) error {
-	var logs []*oldLog
+// readOldLogs returns those of the backup's cluster and its successors.
+func (p *RestorePlan) readOldLogs(directories []string) (logs []*oldLog, _ error) {
 	for _, directory := range directories {
 		log, err := readDamagedLog(directory)
 		switch {
 		case errors.Is(err, fileutil.ErrLocked):
-			return err
+			return nil, err
 		case errors.Is(err, os.ErrNotExist) || errors.Is(err, replica.ErrEmpty):
 		case err != nil:
 			p.SkippedDirectories[directory] = err.Error()
-		case !log.state.SharesOrigin(p.recovered):
+		case !log.state.SharesOrigin(p.recovered.state):
 			p.SkippedDirectories[directory] = "nothing shows that its log is of the backup's cluster; to recover that log instead, use 'ampgrant cluster override'"
 		default:
 			logs = append(logs, log)
 		}
 	}
+	return logs, nil
+}
+
+// continueWithBestLog prefers the best of logs to the backup, if it continues that. It modifies logs.
+func (p *RestorePlan) continueWithBestLog(logs []*oldLog) {
 	var best *oldLog
 	for _, log := range logs {
 		if p.isContinuedBy(log) && (best == nil || log.isBetterThan(best)) {
@@ -186,29 +205,29 @@ func (p *RestorePlan) loadOldLogs(directories []string) error {
 		return isUnused
 	})
 	if best == nil {
-		return nil
+		return
 	}
 	compared := compareLogs(best, logs)
-	p.recovered, p.LogDirectory, p.IsProvenComplete = best.state, best.directory, compared.IsProvenComplete && !hasFork
-	if best.committedTime.After(p.SourceTime) {
-		p.SourceTime = best.committedTime
+	p.recovered.state, p.LogDirectory = best.state, best.directory
+	p.recovered.logVerdict = Verdict{
+		SourceTime: getLaterTime(p.recovered.logVerdict.SourceTime, best.committedTime),
+		IsComplete: compared.IsComplete && !hasFork, IsProvenComplete: compared.IsProvenComplete && !hasFork,
 	}
 	for _, log := range compared.Logs {
 		if log.DataDirectory == "" {
 			p.UnreadMembers = append(p.UnreadMembers, log.Name)
 		}
 	}
-	return nil
 }
 
 // isContinuedBy is false for a deposed leader's log whose uncommitted entries the backup's have replaced.
 func (p *RestorePlan) isContinuedBy(log *oldLog) bool {
 	isBehind := log.ClusterID == p.clusterID && (log.End.Term < p.end.Term || log.End.Index < p.end.Index)
-	return log.state.Continues(p.recovered) && !isBehind
+	return log.state.Continues(p.recovered.state) && !isBehind
 }
 
 // Execute creates the cluster. Every member of the old one must be stopped.
 // See state.State.StartGeneration for how chargers stay within their caps.
 func (p *RestorePlan) Execute(members []RecoveredMember) (Recovery, error) {
-	return recoveredData{p.recovered, p.SourceTime, p.IsProvenComplete, p.recordSources, p.logDirectories}.createGeneration(members)
+	return p.recovered.createGeneration(members, &p.Verdict)
 }

@@ -4,107 +4,209 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
-	"iter"
+	"maps"
+	"path/filepath"
 	"slices"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
-	"github.com/veltra-depots/ampgrant/internal/store/archive"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 	"github.com/veltra-depots/ampgrant/internal/store/records"
 )
 
-// recordSource is a copy of the record store, from which a restore or override can create the new cluster's.
-type recordSource struct {
-	description string
-	position    *wire.RecordPosition
-	export      func(io.Writer) error
-	// entries is nil, or follows the export.
-	entries iter.Seq2[[]byte, error]
+// Each restore or override starts a record group from a copy of an earlier one. So the record store comes from the latest
+// generation that has a copy, also if the control state goes back further. See journal/restore-records.md.
+
+// recordPlan chooses the copy of the record store for a restore or override.
+type recordPlan struct {
+	recovered *state.State
+	backedUp  []*recordSource
+	// directoryStates has the control state of each data directory, or nil if that is unreadable or of another cluster.
+	directoryStates map[string]*state.State
+
+	// chosen is nil if no copy was found. The remaining fields are results of choose too.
+	chosen *recordGeneration
+	// hasRecordStore is unset if no state names an established group.
+	hasRecordStore bool
+	// lacksLaterGeneration means that a later group than chosen has no copy, and lacksEarlierRecords that chosen may lack records of a copy that is not imported.
+	lacksLaterGeneration, lacksEarlierRecords bool
+	warnings                                  []string
 }
 
-// listBackupRecords returns nothing for a backup from before the record store. reader is nil unless backup is its base.
-func listBackupRecords(backup *archive.Backup, reader *archive.Reader) ([]recordSource, error) {
-	if backup.Manifest.RecordPosition == nil {
-		return nil, nil
+func newRecordPlan(recovered *state.State, backedUp []*recordSource, logs []*oldLog) *recordPlan {
+	plan := &recordPlan{recovered: recovered, backedUp: backedUp, directoryStates: map[string]*state.State{}}
+	for _, log := range logs {
+		plan.directoryStates[getAbsolutePath(log.directory)] = log.state
 	}
-	base := recordSource{description: "the backup", position: backup.Manifest.RecordPosition, export: backup.CopyRecords}
-	if reader == nil {
-		return []recordSource{base}, nil
+	return plan
+}
+
+func getAbsolutePath(path string) string {
+	absolute, _ := filepath.Abs(path) // Without a working directory, a relative path is read under two names.
+	return cmp.Or(absolute, path)
+}
+
+// readDirectories makes the first choice.
+func (p *recordPlan) readDirectories(directories []string) error {
+	if _, err := p.addDirectories(directories); err != nil {
+		return err
 	}
-	var lastProposal []byte
-	_, err := reader.Replay(recordLogIndex, func(proposals [][]byte) error {
-		if len(proposals) > 0 {
-			lastProposal = proposals[len(proposals)-1]
+	return p.choose()
+}
+
+// addDirectories reports whether one of them is new, and may change the choice.
+func (p *recordPlan) addDirectories(directories []string) (hasChanged bool, err error) {
+	for _, directory := range directories {
+		directory = getAbsolutePath(directory)
+		if _, isKnown := p.directoryStates[directory]; isKnown {
+			continue
 		}
-		return nil
+		log, err := readDamagedLog(directory)
+		if errors.Is(err, fileutil.ErrLocked) {
+			return false, err
+		}
+		if p.directoryStates[directory] = nil; err == nil && log.state.SharesOrigin(p.recovered) {
+			p.directoryStates[directory] = log.state
+		}
+		groupIDs, err := records.ListGroupIDs(directory)
+		hasChanged = hasChanged || p.directoryStates[directory] != nil || len(groupIDs) > 0 || err != nil
+	}
+	return hasChanged, nil
+}
+
+// listGenerations returns the established groups, the latest first.
+func (p *recordPlan) listGenerations() (generations []*recordGeneration) {
+	states := slices.DeleteFunc(slices.AppendSeq([]*state.State{p.recovered}, maps.Values(p.directoryStates)), func(named *state.State) bool {
+		return named == nil || !named.GetRecordGroup().GetIsEstablished()
 	})
-	var last wire.RecordEntry
-	if err := cmp.Or(err, last.UnmarshalVT(lastProposal)); err != nil {
-		return nil, err
+	slices.SortStableFunc(states, func(a, b *state.State) int { return cmp.Compare(b.GetRevision(), a.GetRevision()) })
+	for _, named := range states {
+		if findGeneration(generations, named.GetRecordGroup().Id) == nil {
+			generations = append(generations, &recordGeneration{state: named, group: named.GetRecordGroup()})
+		}
 	}
-	replayed := recordSource{"the archive", &wire.RecordPosition{GroupId: base.position.GroupId, EntryCount: last.Number}, base.export, iterateRecordEntries(reader)}
-	return []recordSource{base, replayed}, nil
+	return generations
 }
 
-func iterateRecordEntries(reader *archive.Reader) iter.Seq2[[]byte, error] {
-	errStopped := errors.New("the caller has stopped")
-	return func(yield func([]byte, error) bool) {
-		_, err := reader.Replay(recordLogIndex, func(proposals [][]byte) error {
-			for _, proposal := range proposals {
-				if !yield(proposal, nil) {
-					return errStopped
-				}
+func findGeneration(generations []*recordGeneration, groupID string) *recordGeneration {
+	if index := slices.IndexFunc(generations, func(generation *recordGeneration) bool { return generation.group.Id == groupID }); index >= 0 {
+		return generations[index]
+	}
+	return nil
+}
+
+// choose reads the whole database of its choice, so that a plan promises nothing that a corrupt block would withhold.
+func (p *recordPlan) choose() error {
+	generations, directories := p.listGenerations(), slices.Sorted(maps.Keys(p.directoryStates))
+	p.chosen, p.hasRecordStore, p.lacksLaterGeneration, p.lacksEarlierRecords, p.warnings = nil, len(generations) > 0, false, false, nil
+	for _, generation := range generations {
+		if err := generation.findSources(p.backedUp, directories); err != nil {
+			return err
+		}
+	}
+	for index, generation := range generations {
+		switch {
+		case p.chosen != nil:
+			if len(generation.sources) > 0 && p.chosen.group.LossStartUnixMicros != 0 && !p.chosen.state.Continues(generation.state) {
+				p.lacksEarlierRecords = true
+				p.addWarning("the records of %s are not imported, although the later restore whose records are kept may have lost some of them", generation.sources[0].description)
 			}
-			return nil
-		})
-		if err != nil && !errors.Is(err, errStopped) {
-			yield(nil, err)
+		case p.isAbandoned(generation, generations[index+1:]):
+		case generation.dropCorruptSources():
+			p.chosen, p.warnings = generation, append(p.warnings, generation.problems...)
+		default:
+			p.lacksLaterGeneration, p.warnings = true, append(p.warnings, generation.problems...)
+			p.addWarning("no copy of the record store %s was found, so its undelivered billing messages, energy records, audit trail and cap history are lost", generation.group.Id)
+		}
+	}
+	p.warnOfUnknownGroups(generations, directories)
+	return nil
+}
+
+// isAbandoned reports whether generation is of a recovery that nobody has used, and the members of an earlier one are at hand.
+func (p *recordPlan) isAbandoned(generation *recordGeneration, earlier []*recordGeneration) bool {
+	return generation.state.IsUnusedRecovery() && generation.group.Id != p.recovered.GetRecordGroup().GetId() &&
+		slices.ContainsFunc(earlier, func(other *recordGeneration) bool { return len(other.sources) > 0 && other.sources[0].log != nil })
+}
+
+func (p *recordPlan) warnOfUnknownGroups(generations []*recordGeneration, directories []string) {
+	for _, directory := range directories {
+		groupIDs, err := records.ListGroupIDs(directory)
+		if err != nil {
+			p.addWarning("cannot list the records in %s: %v", directory, err)
+		}
+		for _, groupID := range slices.Compact(groupIDs) {
+			if p.directoryStates[directory] == nil && findGeneration(generations, groupID) == nil {
+				p.addWarning("the record store %s in %s is not imported, because no log shows that it is of this cluster", groupID, directory)
+			}
 		}
 	}
 }
 
-// importRecords creates the record group of the new cluster from the newest intact copy: one of sources, or the replica of
-// groupID in one of directories. It returns nil if there is no copy. warnings names the damaged ones, and an error means that all are.
-func importRecords(clusterID string, members []records.Member, groupID string, directories []string, sources []recordSource) (_ *wire.RecordGroup, warnings []string, err error) {
-	for _, directory := range slices.Compact(slices.Sorted(slices.Values(directories))) {
-		stopped, err := records.OpenStopped(directory, groupID)
-		if errors.Is(err, records.ErrNoRecords) {
-			continue
-		} else if err != nil {
-			warnings = append(warnings, fmt.Sprintf("cannot read the records in %s: %v", directory, err))
-			continue
-		}
-		defer stopped.Close()
-		sources = append(sources, recordSource{description: directory, position: stopped.Position, export: stopped.Export})
+func (p *recordPlan) addWarning(format string, arguments ...any) {
+	p.warnings = append(p.warnings, fmt.Sprintf(format, arguments...))
+}
+
+// judge returns the verdict on the chosen copy, and the warnings.
+func (p *recordPlan) judge() (Verdict, []string) {
+	switch {
+	case !p.hasRecordStore:
+		return Verdict{IsComplete: true, IsProvenComplete: true}, p.warnings
+	case p.chosen == nil:
+		return Verdict{SourceTime: time.UnixMicro(p.recovered.GetOriginUnixMicros()).UTC()}, p.warnings
 	}
-	// The recovered state names the latest group, and only the entries of one group are comparable.
-	getRank := func(source recordSource) []uint64 {
-		if source.position.GroupId == groupID {
-			return []uint64{1, source.position.EntryCount}
-		}
-		return []uint64{0, source.position.EntryCount}
+	verdict, betterMember := p.chosen.judgeBestSource()
+	warnings := slices.Clone(p.warnings)
+	if betterMember != "" {
+		warnings = append(warnings, fmt.Sprintf("%s reported a better log of the record store; to keep that, copy its data directory to this host and give it too", betterMember))
 	}
-	slices.SortStableFunc(sources, func(a, b recordSource) int { return slices.Compare(getRank(b), getRank(a)) })
-	for _, source := range sources {
-		var group *wire.RecordGroup
+	if version := p.getFormatVersion(); version > p.recovered.GetClusterVersion() {
+		warnings = append(warnings, fmt.Sprintf("the records have format version %d, so the cluster gets that version; to go back to an earlier release, restore with its binary", version))
+	}
+	if p.lacksLaterGeneration {
+		verdict = Verdict{SourceTime: verdict.SourceTime}
+	}
+	if p.chosen.state.IsUnconfirmed() || p.lacksEarlierRecords {
+		verdict = verdict.addEarlierLoss(p.chosen.group.LossStartUnixMicros)
+	}
+	return verdict, warnings
+}
+
+// getFormatVersion returns that of the chosen copy, or 0.
+func (p *recordPlan) getFormatVersion() uint32 {
+	if p.chosen == nil {
+		return 0
+	}
+	return p.chosen.sources[0].position.FormatVersion
+}
+
+// importRecords creates the record group of the new cluster, and returns nil if the old one had none.
+// If a copy has an entry that cannot be applied, it chooses the next one, which changes the result of judge.
+func (p *recordPlan) importRecords(clusterID string, members []records.Member) (group *wire.RecordGroup, err error) {
+	switch {
+	case !p.hasRecordStore:
+		return nil, nil
+	case p.chosen == nil: // Unlike a group that a leader creates, it reuses no sequence.
+		group, err = newEmptyRecordSource().importGroup(clusterID, members)
+	}
+	for p.chosen != nil {
+		source := p.chosen.sources[0]
 		if group, err = source.importGroup(clusterID, members); err == nil {
-			return group, warnings, nil
+			break
 		}
 		err = fmt.Errorf("import the records of %s: %w", source.description, err)
-		warnings = append(warnings, err.Error())
+		if p.chosen.sources = p.chosen.sources[1:]; !p.chosen.dropCorruptSources() {
+			break
+		}
+		p.addWarning("%v", err)
 	}
-	return nil, warnings, err
-}
-
-func (s recordSource) importGroup(clusterID string, members []records.Member) (*wire.RecordGroup, error) {
-	export, exportWriter := io.Pipe()
-	isExported := make(chan struct{})
-	go func() {
-		defer close(isExported)
-		exportWriter.CloseWithError(s.export(exportWriter))
-	}()
-	group, err := records.Import(clusterID, members, export, s.entries)
-	export.Close()
-	<-isExported
-	return group, err
+	if err != nil {
+		return nil, err
+	}
+	if verdict, _ := p.judge(); !verdict.IsProvenComplete {
+		group.LossStartUnixMicros = max(verdict.SourceTime.UnixMicro(), 1)
+	}
+	return group, nil
 }

@@ -47,7 +47,7 @@ may be lost. Without --member, the members of these directories form the new clu
 			refusal = newExitError(ExitRefused, "%s has a better log; run this command on its host, or add --ignore-better-log if its disk is lost", plan.BetterMember)
 		}
 		if refusal != nil {
-			return cmp.Or(p.printResult(overrideResult{Plan: plan}, func(r *report) { r.addOverridePlan(plan) }), refusal)
+			return cmp.Or(p.printResult(overrideResult{Plan: plan}, func(r *report) { r.addOverridePlan(plan, plan.RecordWarnings) }), refusal)
 		}
 		if len(members) == 0 {
 			members = plan.DefaultMembers
@@ -57,7 +57,7 @@ may be lost. Without --member, the members of these directories form the new clu
 			return err
 		}
 		return p.printResult(overrideResult{&recovery, plan}, func(r *report) {
-			r.addOverridePlan(plan)
+			r.addOverridePlan(plan, recovery.Warnings)
 			r.addRecovery(recovery)
 			for _, log := range plan.Logs {
 				if !slices.ContainsFunc(members, func(member store.RecoveredMember) bool { return member.Name == log.Name }) {
@@ -68,7 +68,7 @@ may be lost. Without --member, the members of these directories form the new clu
 	})
 }
 
-func (r *report) addOverridePlan(plan *store.OverridePlan) {
+func (r *report) addOverridePlan(plan *store.OverridePlan, recordWarnings []string) {
 	r.startTable("MEMBER", "LOG ENDS AT", "KNOWN FROM")
 	for _, log := range plan.Logs {
 		if log.End == nil {
@@ -78,14 +78,16 @@ func (r *report) addOverridePlan(plan *store.OverridePlan) {
 		}
 	}
 	r.addSkippedDirectories(plan.SkippedDirectories)
-	endTime := plan.SourceTime.Format(time.RFC3339)
-	r.addLine("The best log on this host is that of %s. It ends at revision %d, at %s.", plan.Source.Name, plan.SourceRevision, endTime)
+	r.addRestoreWarnings(recordWarnings)
+	r.addLine("The best log on this host is that of %s. It ends at revision %d.", plan.Source.Name, plan.SourceRevision)
 	switch {
-	case plan.IsComplete && plan.IsProvenComplete:
+	case plan.IsProvenComplete:
 		r.addLine("It holds every acknowledged write.")
 	case plan.IsComplete:
 		r.addLine("It holds every acknowledged write, unless one of the disks above was rolled back or a member was rejoining.")
+	case plan.MayLackOnlyRecords:
+		r.addLostRecords(plan.Verdict)
 	default:
-		r.addLine("Writes that were acknowledged from %s on may be lost: rules, topology changes and token revocations.", endTime)
+		r.addLine("Writes that were acknowledged from %s on may be lost: rules, topology changes, token revocations and billing messages.", plan.SourceTime.Format(time.RFC3339))
 	}
 }

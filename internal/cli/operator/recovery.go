@@ -56,20 +56,20 @@ No limit rises until 'ampgrant cluster confirm' is run with the token that this 
 		if err != nil {
 			return err
 		}
-		plan, err := store.PlanRestore(arguments[0], logDirectories)
+		plan, err := store.PlanRestore(arguments[0], logDirectories, listDataDirectories(members)...)
 		if err != nil {
 			return errors.Join(flags.checkConfirmation(), err)
 		}
 		defer plan.Close()
 		if refusal := flags.checkConfirmation(); refusal != nil {
-			return cmp.Or(p.printResult(restoreResult{Plan: plan}, func(r *report) { r.addRestorePlan(plan) }), refusal)
+			return cmp.Or(p.printResult(restoreResult{Plan: plan}, func(r *report) { r.addRestorePlan(plan, plan.RecordWarnings) }), refusal)
 		}
 		recovery, err := plan.Execute(members)
 		if err != nil {
 			return err
 		}
 		return p.printResult(restoreResult{&recovery, plan}, func(r *report) {
-			r.addRestorePlan(plan)
+			r.addRestorePlan(plan, recovery.Warnings)
 			r.addRecovery(recovery)
 		})
 	})
@@ -87,27 +87,39 @@ func listLogDirectories(members []store.RecoveredMember, oldDirectories []string
 			return nil, fmt.Errorf("--old-log: %w", err)
 		}
 	}
+	return append(listDataDirectories(members), oldDirectories...), nil
+}
+
+func listDataDirectories(members []store.RecoveredMember) (directories []string) {
 	for _, member := range members {
 		directories = append(directories, member.DataDirectory)
 	}
-	return append(directories, oldDirectories...), nil
+	return directories
 }
 
-func (r *report) addRestorePlan(plan *store.RestorePlan) {
+func (r *report) addRestorePlan(plan *store.RestorePlan, recordWarnings []string) {
 	r.addLine("Backup %s has revision %d. Archived log entries after it: %d.", plan.BackupPath, plan.BackupRevision, plan.ArchivedEntryCount)
-	r.addRestoreWarnings(plan.Warnings)
+	r.addRestoreWarnings(slices.Concat(plan.Warnings, recordWarnings))
 	r.addSkippedDirectories(plan.SkippedDirectories)
 	if plan.LogDirectory != "" {
 		r.addLine("The log in %s continues it to revision %d.", plan.LogDirectory, plan.SourceRevision)
 	}
-	if plan.IsProvenComplete {
+	switch {
+	case plan.IsProvenComplete:
 		r.addLine("The logs of all members show that no acknowledged write is lost.")
-		return
+	case plan.MayLackOnlyRecords:
+		r.addLostRecords(plan.Verdict)
+	default:
+		r.addLine("Writes that were acknowledged from %s on may be lost.", plan.SourceTime.Format(time.RFC3339))
 	}
-	r.addLine("Writes that were acknowledged from %s on may be lost.", plan.SourceTime.Format(time.RFC3339))
 	if len(plan.UnreadMembers) > 0 {
 		r.addLine("Only the intact logs of %s could rule that out; give each as --old-log.", strings.Join(plan.UnreadMembers, ", "))
 	}
+}
+
+func (r *report) addLostRecords(verdict store.Verdict) {
+	r.addLine("No change of rules, topology or tokens is lost. Billing messages, energy records and history that were acknowledged from %s on may be lost.",
+		verdict.SourceTime.Format(time.RFC3339))
 }
 
 func (r *report) addRestoreWarnings(warnings []string) {
@@ -144,7 +156,6 @@ func (f *recoveryFlags) checkConfirmation() error {
 
 func (r *report) addRecovery(recovery store.Recovery) {
 	r.addLine("Created cluster %s from revision %d. Start all its members.", recovery.ClusterID, recovery.RecoveredRevision)
-	r.addRestoreWarnings(recovery.Warnings)
 	if recovery.MayLackWrites {
 		r.addLine("Nothing proves that this state has every write. Until you have repeated the later changes of topology, rules and keys, " +
 			"and run 'ampgrant cluster confirm', no limit rises and no lease is renewed.")

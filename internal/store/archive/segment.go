@@ -9,15 +9,13 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
-	"strings"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
 const (
 	// A segment is segmentHeader and a series of frames. A frame is the length and the CRC-32C of a wire.LogBatch, and that batch.
-	segmentMagic     = "ampgrant-log "
-	segmentHeader    = segmentMagic + "1\n"
+	segmentHeader    = "ampgrant-log 1\n"
 	frameHeaderBytes = 8
 )
 
@@ -45,11 +43,8 @@ func readSegment(path string, visit func(*wire.LogBatch) error) error {
 	switch {
 	case err != nil:
 		return fmt.Errorf("the header of %s %w", path, err)
-	case string(header) == segmentHeader:
-	case strings.HasPrefix(string(header), segmentMagic):
-		return fmt.Errorf("%s has the header %q; this build reads %q", path, header, segmentHeader)
-	default:
-		return fmt.Errorf("the header of %s %w", path, errDamaged)
+	case string(header) != segmentHeader: // One flipped bit can make it that of a later release, whose bases this build would skip too.
+		return fmt.Errorf("the header of %s %w, or is of a later release: it is %q, expected %q", path, errDamaged, header, segmentHeader)
 	}
 	for frameIndex := 0; ; frameIndex++ {
 		if _, err := input.Peek(1); errors.Is(err, io.EOF) {
@@ -89,7 +84,7 @@ func readExactly(input io.Reader, sizeBytes int) ([]byte, error) {
 	case errors.Is(err, io.EOF):
 		return nil, errDamaged
 	case err != nil:
-		return nil, fmt.Errorf("cannot be read: %w", err)
+		return nil, fmt.Errorf("%w: %w", errDamaged, err) // A disk reports a bad sector so.
 	}
 	return data.Bytes(), nil
 }

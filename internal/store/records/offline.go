@@ -5,16 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"iter"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/veltra-depots/ampgrant/internal/common/pebbleguard"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
 	"github.com/veltra-depots/ampgrant/internal/store/core/outbox"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
 )
@@ -123,7 +124,7 @@ func (d *database) loadBackup(groupID string, export io.Reader, entries iter.Seq
 	}
 	// An entry count of 0 would pass for the empty database of a member that joins later.
 	position = &wire.RecordPosition{GroupId: groupID, EntryCount: position.EntryCount + 1, FormatVersion: position.FormatVersion}
-	return position, d.writeBatch(position, outbox.HoldMessages)
+	return position, d.writeBatch(position, func(store kv.Writer) error { return outbox.HoldMessages(store, time.Now().UnixMicro()) })
 }
 
 func copyDatabaseFiles(sourcePath, targetPath string) error {
@@ -137,96 +138,4 @@ func copyDatabaseFiles(sourcePath, targetPath string) error {
 		}
 	}
 	return cmp.Or(err, pebbleguard.SyncDirectory(vfs.Default, targetPath))
-}
-
-// ErrNoRecords reports a data directory without a usable replica of a record group.
-var ErrNoRecords = errors.New("no usable record store")
-
-// Stopped is the replica of a stopped member. It only reads.
-type Stopped struct {
-	// Position includes the entries of the member's log that are not known to be committed.
-	Position *wire.RecordPosition
-
-	database *database
-	stored   *wire.RecordPosition
-	// entries follow stored.
-	entries [][]byte
-}
-
-// OpenStopped opens the replica of group groupID in a store's data directory. The caller closes it.
-// If the group's log is damaged, the result has what the database holds.
-func OpenStopped(dataDirectory, groupID string) (*Stopped, error) {
-	groupPath := buildGroupPath(dataDirectory, groupID)
-	if _, err := os.Stat(groupPath); groupID == "" || errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %s does not exist", ErrNoRecords, groupPath)
-	}
-	paths, err := listDatabasePaths(vfs.Default, groupPath)
-	if err != nil {
-		return nil, err
-	}
-	stopped := &Stopped{}
-	engine, _ := newOfflineEngine() // A database that is only read has no background work.
-	if stopped.database, err = openDatabase(engine, paths[len(paths)-1], true); err == nil {
-		if err = stopped.readLog(groupPath, groupID); err != nil {
-			stopped.Close()
-		}
-	}
-	if errors.Is(err, errCorrupt) {
-		err = fmt.Errorf("%w: %w", ErrNoRecords, err)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return stopped, nil
-}
-
-func (s *Stopped) readLog(groupPath, groupID string) (err error) {
-	if s.stored, err = readPosition(engineReader{source: s.database}, groupID); err != nil {
-		return err
-	}
-	s.Position = s.stored
-	if _, err := replica.Replay(groupPath, logReader{s}, nil); err != nil && !errors.Is(err, replica.ErrNoLog) {
-		return err
-	}
-	return nil
-}
-
-// logReader is a replica.StateMachine that collects the entries that continue a stopped database.
-type logReader struct {
-	*Stopped
-}
-
-func (r logReader) Apply(proposals [][]byte) error {
-	for _, data := range proposals {
-		entry := &wire.RecordEntry{}
-		if err := entry.UnmarshalVT(data); err != nil {
-			return err
-		}
-		if entry.Number == r.Position.EntryCount+1 {
-			r.entries, r.Position = append(r.entries, data), advancePosition(r.Position, entry)
-		}
-	}
-	return nil
-}
-
-func (logReader) Snapshot() func(io.Writer) error { return nil }
-func (logReader) Restore(io.Reader) error         { return nil }
-
-// Export is as for a running Store. It fails if it meets a corrupt block.
-func (s *Stopped) Export(output io.Writer) error {
-	writer := newExportWriter(output)
-	if err := writer.writeState(engineReader{source: s.database}, s.stored); err != nil {
-		return err
-	}
-	for _, data := range s.entries {
-		if err := writer.writeEntry(data); err != nil {
-			return err
-		}
-	}
-	return writer.writeEnd(s.Position)
-}
-
-// Close releases the directory.
-func (s *Stopped) Close() {
-	s.database.release()
 }

@@ -3,6 +3,7 @@ package records
 import (
 	"bytes"
 	"io"
+	"iter"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -24,11 +25,11 @@ func (c *cluster) listMembers() (members []Member) {
 }
 
 // restoreCluster imports into two of three members, so the third joins by a copy.
-func restoreCluster(t *testing.T, export io.Reader) *cluster {
+func restoreCluster(t *testing.T, export io.Reader, entries iter.Seq2[[]byte, error]) *cluster {
 	c := newStoppedCluster(t, 3)
 	c.clusterID = "restored"
 	var err error
-	c.group, err = Import(c.clusterID, c.listMembers()[:2], export, nil)
+	c.group, err = Import(c.clusterID, c.listMembers()[:2], export, entries)
 	require.NoError(t, err)
 	c.startAll()
 	return c
@@ -41,7 +42,7 @@ func TestImportOfAnExportHoldsEveryMessage(t *testing.T) {
 	load.waitForAppends(50)
 	load.stop()
 
-	restored := restoreCluster(t, bytes.NewReader(c.members[0].export()))
+	restored := restoreCluster(t, bytes.NewReader(c.members[0].export()), nil)
 	load.verify(restored)
 	api := restored.newClient(pki.RoleAPI)
 	page, err := retryCall(t.Context(), func() (*wire.BillingPage, error) {
@@ -57,19 +58,24 @@ func TestStoppedMemberExportsItsUnflushedEntries(t *testing.T) {
 	load, only := c.startLoad(), c.members[0]
 	load.waitForAppends(50)
 	load.stop()
-	_, err := OpenStopped(only.DataDirectory, c.group.Id)
+	_, err := ReadStopped(only.DataDirectory, c.group.Id)
 	require.Error(t, err, "the member is running")
 	only.stop()
 
-	stopped, err := OpenStopped(only.DataDirectory, c.group.Id)
+	replicas, err := ReadStopped(only.DataDirectory, c.group.Id)
 	require.NoError(t, err)
-	defer stopped.Close()
+	require.Len(t, replicas, 1)
+	stopped, writeExport := replicas[0], ExportNothing
+	if stopped.Database != nil {
+		writeExport = stopped.ExportDatabase
+	}
 	var export bytes.Buffer
-	require.NoError(t, stopped.Export(&export))
-	load.verify(restoreCluster(t, &export))
+	require.NoError(t, writeExport(&export))
+	load.verify(restoreCluster(t, &export, stopped.Log.IterateEntries()))
 
-	_, err = OpenStopped(only.DataDirectory, "other-1")
-	require.ErrorIs(t, err, ErrNoRecords)
+	replicas, err = ReadStopped(only.DataDirectory, "other-1")
+	require.NoError(t, err)
+	require.Empty(t, replicas)
 }
 
 func TestImportAppliesOverlappingEntriesAndRefusesAGap(t *testing.T) {
@@ -96,8 +102,7 @@ func TestImportAppliesOverlappingEntriesAndRefusesAGap(t *testing.T) {
 
 	group, err := importFrom(5)
 	require.NoError(t, err)
-	stopped, err := OpenStopped(members[0].DataDirectory, group.Id)
+	replicas, err := ReadStopped(members[0].DataDirectory, group.Id)
 	require.NoError(t, err)
-	defer stopped.Close()
-	assert.Greater(t, stopped.Position.EntryCount, uint64(len(entries)))
+	assert.Greater(t, replicas[0].Database.EntryCount, uint64(len(entries)))
 }

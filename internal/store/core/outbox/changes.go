@@ -86,7 +86,8 @@ func (t *transaction) changeMessage(action wire.BillingChange_Action, message *w
 
 // HoldMessages prepares a restored outbox. The CSMS may have received any of its messages since, so
 // all count as possibly duplicated, and no queue with pending ones is delivered until it is released.
-func HoldMessages(store kv.Writer) error {
+// Sequences and the numbers of changes jump to unixMicros, the wall clock, which exceeds every lost one.
+func HoldMessages(store kv.Writer, unixMicros int64) error {
 	state := &view{reader: store}
 	var chargerIDs []string
 	scanValues(state, kv.NewPrefixRange([]byte(queueTable)), func(_ []byte, queue *wire.BillingQueue) bool {
@@ -96,9 +97,13 @@ func HoldMessages(store kv.Writer) error {
 	for _, chargerID := range chargerIDs {
 		t := beginTransaction(store, Environment{}, chargerID)
 		t.queue.Holder, t.queue.Attempt, t.queue.IsHeld = nil, nil, true
-		t.totals.RestoredSequence = t.totals.LastSequence
 		t.commit()
 		state.recordError(t.err)
 	}
+	t := beginTransaction(store, Environment{}, "")
+	t.totals.RestoredSequence = t.totals.LastSequence
+	t.totals.LastSequence, t.totals.ChangeCount = max(t.totals.LastSequence, uint64(unixMicros)), max(t.totals.ChangeCount, uint64(unixMicros))
+	t.commit()
+	state.recordError(t.err)
 	return state.err
 }

@@ -384,3 +384,15 @@ func TestImportIsIdempotentAndAnnounced(t *testing.T) {
 	assert.Equal(t, "70", h.attemptNext(delivered).Alias.UpstreamTransactionId)
 	assert.Nil(t, h.beginAttempt())
 }
+
+func TestRestoreReusesNoSequenceOrNumberOfAChange(t *testing.T) {
+	store := recordtest.NewStore()
+	attachCharger(t, store, "a").appendIDs("restored")
+	store.HoldMessages()
+	h := attachCharger(t, store, "a")
+	h.appendIDs("new")
+	h.changeAll(wire.BillingChange_ACTION_RELEASE)
+
+	assert.EqualValues(t, recordtest.RestoreUnixMicros+1, h.readPage(&wire.BillingQuery{Kind: wire.BillingQuery_KIND_PENDING}).Messages[1].Sequence)
+	assert.EqualValues(t, recordtest.RestoreUnixMicros+1, h.readPage(&wire.BillingQuery{Kind: wire.BillingQuery_KIND_CHANGES}).Changes[0].Number)
+}

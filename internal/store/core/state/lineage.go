@@ -28,6 +28,14 @@ func (s *State) GetOriginUnixMicros() int64 {
 	return s.lineage.GetOriginUnixMicros()
 }
 
+// GetGenerationUnixMicros returns the time of the latest restore or override, or else the origin. It is read-only.
+func (s *State) GetGenerationUnixMicros() int64 {
+	if gaps := s.lineage.GetGaps(); len(gaps) > 0 {
+		return int64(gaps[len(gaps)-1].GenerationRevision)
+	}
+	return s.GetOriginUnixMicros()
+}
+
 // SharesOrigin reports whether both states are of one cluster or its successors. It is read-only.
 func (s *State) SharesOrigin(earlier *State) bool {
 	if earlier.lineage != nil {

@@ -80,11 +80,14 @@ func (s *Store) SetQuota(quotaBytes uint64) {
 	s.quotaBytes = quotaBytes
 }
 
+// RestoreUnixMicros is the wall clock of HoldMessages.
+const RestoreUnixMicros = 1_800_000_000_000_000
+
 // HoldMessages does to the outbox what a restore does.
 func (s *Store) HoldMessages() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	requireValue(0, outbox.HoldMessages(&s.data))
+	requireValue(0, outbox.HoldMessages(&s.data, RestoreUnixMicros))
 	s.index = requireValue(outbox.LoadIndex(&s.data))
 }
 
