@@ -104,7 +104,11 @@ func (s *server) signOnPerson(ctx context.Context, body io.Reader) (any, error) 
 	if err != nil {
 		return nil, newProblem(http.StatusForbidden, err.Error())
 	}
-	if err := s.saveToken(ctx, tokens[record.GroupTokenIds[0]], record); err != nil {
+	signOn := &wire.SignOn{IssuedUnixMicros: person.IssueTime.UnixMicro()}
+	for _, id := range record.GroupTokenIds {
+		signOn.GroupFingerprints = append(signOn.GroupFingerprints, tokens[id].GetFingerprint())
+	}
+	if err := s.saveToken(ctx, tokens[record.GroupTokenIds[0]], record, signOn); err != nil {
 		return nil, err
 	}
 	s.node.Logger.Info("a person has signed on", "token_id", record.Id, "role", record.Role, "group_token_ids", record.GroupTokenIds)

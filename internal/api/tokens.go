@@ -54,14 +54,15 @@ func (s *server) createToken(ctx context.Context, caller *wire.Token, input *bod
 	if spec.ExpiresAt != nil {
 		record.ExpiresUnixMicros = spec.ExpiresAt.UnixMicro()
 	}
-	if err := s.saveToken(ctx, caller, record); err != nil {
+	if err := s.saveToken(ctx, caller, record, nil); err != nil {
 		return nil, err
 	}
 	return &createTokenOutput{CacheControl: "no-store", Body: client.CreatedToken{TokenSpec: spec, Bearer: bearer}}, nil
 }
 
-func (s *server) saveToken(ctx context.Context, caller, record *wire.Token) error {
-	_, err := s.writeStore(ctx, caller, WriteParameters{}, &wire.Write{Change: &wire.Write_CreateToken{CreateToken: record}})
+// saveToken takes signOn for a person's token, and otherwise nil.
+func (s *server) saveToken(ctx context.Context, caller, record *wire.Token, signOn *wire.SignOn) error {
+	_, err := s.writeStore(ctx, caller, WriteParameters{}, &wire.Write{Change: &wire.Write_CreateToken{CreateToken: record}, SignOn: signOn})
 	if err == nil {
 		s.directory.waitUntil(ctx, func(d *directory) bool {
 			return slices.Equal(d.tokens[record.Id].GetSecretSha256(), record.SecretSha256)

@@ -314,3 +314,16 @@ func TestOverrideDatesTheLossByAStaleReplicaOfTheRecords(t *testing.T) {
 		require.NoError(t, os.RemoveAll(recordsPath))
 	}
 }
+
+func TestOverrideOfAnArchivedLogNamesTheLaterRecords(t *testing.T) {
+	m := newRecoveryModel(t, 1, 0)
+	undone, _ := m.recoverCluster(m.stopAllMembers(), "", false)
+	directory := m.stopAllMembers()[0].DataDirectory
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, "raft")))
+	require.NoError(t, os.Rename(undone.ArchiveDirectories[0], filepath.Join(directory, "raft")))
+
+	plan, err := store.PlanOverride([]string{directory})
+
+	require.NoError(t, err)
+	require.Contains(t, fmt.Sprint(plan.RecordWarnings), undone.ClusterID)
+}

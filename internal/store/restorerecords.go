@@ -25,6 +25,8 @@ type recordPlan struct {
 	backedUp  []*recordSource
 	// directoryStates has the control state of each data directory, or nil if that is unreadable or of another cluster.
 	directoryStates map[string]*state.State
+	// supersededDirectories have a log whose successor may have left a group beside it.
+	supersededDirectories []string
 
 	// chosen is nil if no copy was found. The remaining fields are results of choose too.
 	chosen *recordGeneration
@@ -38,9 +40,16 @@ type recordPlan struct {
 func newRecordPlan(recovered *state.State, backedUp []*recordSource, logs []*oldLog) *recordPlan {
 	plan := &recordPlan{recovered: recovered, backedUp: backedUp, directoryStates: map[string]*state.State{}}
 	for _, log := range logs {
-		plan.directoryStates[getAbsolutePath(log.directory)] = log.state
+		plan.addLog(log)
 	}
 	return plan
+}
+
+func (p *recordPlan) addLog(log *oldLog) {
+	directory := getAbsolutePath(log.directory)
+	if p.directoryStates[directory] = log.state; log.IsSuperseded {
+		p.supersededDirectories = append(p.supersededDirectories, directory)
+	}
 }
 
 func getAbsolutePath(path string) string {
@@ -68,7 +77,7 @@ func (p *recordPlan) addDirectories(directories []string) (hasChanged bool, err 
 			return false, err
 		}
 		if p.directoryStates[directory] = nil; err == nil && log.state.SharesOrigin(p.recovered) {
-			p.directoryStates[directory] = log.state
+			p.addLog(log)
 		}
 		groupIDs, err := records.ListGroupIDs(directory)
 		hasChanged = hasChanged || p.directoryStates[directory] != nil || len(groupIDs) > 0 || err != nil
@@ -137,9 +146,10 @@ func (p *recordPlan) warnOfUnknownGroups(generations []*recordGeneration, direct
 		if err != nil {
 			p.addWarning("cannot list the records in %s: %v", directory, err)
 		}
+		mayBeLater := p.directoryStates[directory] == nil || slices.Contains(p.supersededDirectories, directory)
 		for _, groupID := range slices.Compact(groupIDs) {
-			if p.directoryStates[directory] == nil && findGeneration(generations, groupID) == nil {
-				p.addWarning("the record store %s in %s is not imported, because no log shows that it is of this cluster", groupID, directory)
+			if mayBeLater && findGeneration(generations, groupID) == nil {
+				p.addWarning("the record store %s in %s is not imported, because no given log names it", groupID, directory)
 			}
 		}
 	}

@@ -126,6 +126,12 @@ func TestPersonSignsOnWithTheCLIAndIsNamedInTheAuditTrail(t *testing.T) {
 	}
 	bob, err := anonymous.SignOn(t.Context(), client.SignOnRequest{IDToken: idToken})
 	require.NoError(t, err)
+	leaverRequest := client.SignOnRequest{IDToken: c.fetchIDToken("ampgrant", "leaver+north")}
+	leaver, err := anonymous.SignOn(t.Context(), leaverRequest)
+	require.NoError(t, err)
+	c.runCLI("token revoke", leaver.ID)
+	_, err = anonymous.SignOn(t.Context(), leaverRequest)
+	assert.ErrorContains(t, err, "was issued before a token of leaver@example.com was revoked")
 
 	c.provider.stop()
 	_, err = anonymous.SignOn(t.Context(), client.SignOnRequest{Code: "any", CodeVerifier: "any", RedirectURI: "any", Nonce: "any"})

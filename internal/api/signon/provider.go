@@ -69,6 +69,8 @@ type discovery struct {
 type Person struct {
 	Name   string
 	Groups []string
+	// IssueTime is that of the ID token.
+	IssueTime time.Time
 }
 
 // NewProvider makes no request. It returns nil if config has no issuer.
@@ -185,7 +187,11 @@ func (p *Provider) VerifyPerson(ctx context.Context, request *client.SignOnReque
 	if party, hasParty := claims["azp"]; (hasParty || len(idToken.Audience) > 1) && party != p.config.ClientID {
 		return nil, fmt.Errorf("the ID token was issued to another client: its azp is not %q", p.config.ClientID)
 	}
-	return p.readPerson(claims)
+	person, err := p.readPerson(claims)
+	if err == nil {
+		person.IssueTime = idToken.IssuedAt
+	}
+	return person, err
 }
 
 func (p *Provider) readPerson(claims map[string]any) (*Person, error) {

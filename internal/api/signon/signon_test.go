@@ -39,7 +39,9 @@ func TestPersonGetsTheDepotsOfAllGroupsWithOneRole(t *testing.T) {
 	require.NoError(t, err)
 	assert.False(t, record.IsLimited())
 	_, _, err = p.CreateToken(person, token.RoleAdmin, tokens)
-	assert.ErrorContains(t, err, "has a token with the role admin")
+	assert.ErrorContains(t, err, "the group's token disabled is disabled, because a restore")
+	_, _, err = p.CreateToken(person, token.RoleSafety, tokens)
+	assert.ErrorContains(t, err, "has a token with the role safety")
 	_, _, err = p.CreateToken(&Person{Name: strings.Repeat("a", 101), Groups: person.Groups}, "", tokens)
 	assert.ErrorContains(t, err, "the limit is 100")
 }
@@ -53,7 +55,7 @@ func TestPersonNeedsAVerifiedName(t *testing.T) {
 	}
 	person, err := p.readPerson(map[string]any{"email": "a@example.com", "email_verified": []any{}, "groups": "staff"})
 	require.NoError(t, err)
-	assert.Equal(t, &Person{"a@example.com", []string{"staff"}}, person)
+	assert.Equal(t, &Person{Name: "a@example.com", Groups: []string{"staff"}}, person)
 }
 
 func TestIssuerNeedsTLS(t *testing.T) {

@@ -25,11 +25,19 @@ func (p *Provider) CreateToken(person *Person, role string, tokens iter.Seq[*wir
 		return "", nil, fmt.Errorf("the claim %s has %d characters; the limit is %d", p.config.NameClaim, len(name), maxNameLength)
 	}
 	var grants []*wire.Token
+	var disabledID string
 	for candidate := range tokens {
-		isValid := !candidate.IsDisabled && !candidate.HasExpired(time.Now().UnixMicro())
-		if isValid && candidate.Group != "" && slices.Contains(person.Groups, candidate.Group) && cmp.Or(role, candidate.Role) == candidate.Role {
+		isMatch := candidate.Group != "" && slices.Contains(person.Groups, candidate.Group) && cmp.Or(role, candidate.Role) == candidate.Role
+		switch {
+		case !isMatch || candidate.HasExpired(time.Now().UnixMicro()):
+		case candidate.IsDisabled:
+			disabledID = max(disabledID, candidate.Id)
+		default:
 			grants = append(grants, candidate)
 		}
+	}
+	if len(grants) == 0 && disabledID != "" {
+		return "", nil, fmt.Errorf("the group's token %s %s", disabledID, wire.DisabledTokenMessage)
 	}
 	if len(grants) == 0 {
 		return "", nil, fmt.Errorf("none of the %d groups of %s has a token with the role %s; an admin adds one with ampgrant token create --group",

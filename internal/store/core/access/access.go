@@ -14,6 +14,8 @@ type Table struct {
 	Tokens map[string]*wire.Token
 	// NodeKeys is as in a wire.Snapshot. It is replaced, never modified.
 	NodeKeys []*wire.NodeKey
+	// PersonRevocations is as in a wire.Snapshot. It is replaced, never modified.
+	PersonRevocations []*wire.PersonRevocation
 	// RevokedKeyIDs is sorted. A change replaces it, because snapshots and directories share it.
 	RevokedKeyIDs [][]byte
 	// GatewayRevocationRevision is as in a wire.Directory.

@@ -43,3 +43,19 @@ func (t *Table) ListPersonalTokens() []*wire.Token {
 	slices.SortStableFunc(personal, func(a, b *wire.Token) int { return cmp.Compare(a.CreatedUnixMicros, b.CreatedUnixMicros) })
 	return personal
 }
+
+// RecordPersonRevocation follows an admin's revocation of personal. It keeps the latest MaxPersonalTokenCount people.
+func (t *Table) RecordPersonRevocation(personal *wire.Token, unixMicros int64) {
+	name := GetPersonName(personal)
+	others := slices.DeleteFunc(slices.Clone(t.PersonRevocations), func(revocation *wire.PersonRevocation) bool { return revocation.Name == name })
+	t.PersonRevocations = append(others[max(len(others)+1-MaxPersonalTokenCount, 0):], &wire.PersonRevocation{Name: name, UnixMicros: unixMicros})
+}
+
+// IsRevokedSince reports whether an admin has revoked a token of the same person since unixMicros. An ID token
+// of that time may name a group that the person has left, or have leaked with the revoked token.
+func (t *Table) IsRevokedSince(personal *wire.Token, unixMicros int64) bool {
+	name := GetPersonName(personal)
+	return slices.ContainsFunc(t.PersonRevocations, func(revocation *wire.PersonRevocation) bool {
+		return revocation.Name == name && revocation.UnixMicros >= unixMicros
+	})
+}

@@ -5,13 +5,20 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/access"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 	"github.com/veltra-depots/ampgrant/internal/store/core/refusals"
 )
 
-func (s *State) createPersonalToken(caller, created *wire.Token) *wire.WriteResult {
+func (s *State) createPersonalToken(caller, created *wire.Token, signOn *wire.SignOn) *wire.WriteResult {
+	isChecked := signOn != nil && !s.isReplaying(migrate.UncheckedSignOns)
+	if isChecked && s.access.IsRevokedSince(created, signOn.IssuedUnixMicros) {
+		return &wire.WriteResult{Refusal: refusals.Newf(wire.Refusal_CODE_UNAUTHENTICATED, "id_token", "", "was issued before a token of %s was revoked; sign on again", access.GetPersonName(created))}
+	}
 	for _, id := range created.GroupTokenIds {
 		// A token with that id may have been replaced since the api node has read it.
-		if group := s.access.Tokens[id]; caller.Group == "" || group.GetGroup() == "" || group.Role != created.Role || group.IsDisabled || s.recovery.Restricts(id) {
+		group := s.access.Tokens[id]
+		isReplaced := isChecked && !slices.Contains(signOn.GroupFingerprints, group.GetFingerprint())
+		if isReplaced || caller.Group == "" || group.GetGroup() == "" || group.Role != created.Role || group.IsDisabled || s.recovery.Restricts(id) {
 			return &wire.WriteResult{Refusal: refusals.Newf(wire.Refusal_CODE_FORBIDDEN, "token", id, "no longer gives its group the role %s", created.Role)}
 		}
 	}

@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -73,4 +74,42 @@ func TestLastAdminTokenWithASecretOutlastsTheIdentityProvider(t *testing.T) {
 	h.createGroupToken("admins", token.RoleAdmin)
 	h.requireSaved(h.newSignOn("a~1", token.RoleAdmin, "admins"))
 	h.requireRefused(newTokenRevocation("a~1", "admin"), wire.Refusal_CODE_CONFLICT, "id")
+}
+
+// newCheckedSignOn is the sign-on of a viewer with an ID token of this moment, as an api node sends it.
+func (h *harness) newCheckedSignOn(id string, groupTokenIDs ...string) *wire.Write {
+	write := h.newSignOn(id, token.RoleViewer, groupTokenIDs...)
+	write.SignOn = &wire.SignOn{IssuedUnixMicros: h.state.GetUnixMicros()}
+	for _, stored := range h.state.BuildDirectory(true).Tokens {
+		if slices.Contains(groupTokenIDs, stored.Id) {
+			write.SignOn.GroupFingerprints = append(write.SignOn.GroupFingerprints, stored.GetFingerprint())
+		}
+	}
+	return write
+}
+
+func TestSignOnFailsIfAnyOfItsGroupsTokensWasReplaced(t *testing.T) {
+	h := newHarness(t)
+	h.createGroupToken("north", token.RoleViewer)
+	h.createGroupToken("south", token.RoleViewer)
+	delayed := h.newCheckedSignOn("a~1", "north", "south")
+	h.requireSaved(newTokenRevocation("admin", "south"))
+	h.createGroupToken("south", token.RoleViewer)
+
+	h.requireRefused(delayed, wire.Refusal_CODE_FORBIDDEN, "token")
+	h.requireSaved(h.newCheckedSignOn("a~1", "north", "south"))
+}
+
+func TestRevocationEndsThePersonsEarlierIDTokens(t *testing.T) {
+	h := newHarness(t)
+	h.createGroupToken("staff", token.RoleViewer)
+	h.requireSaved(h.newCheckedSignOn("a~1", "staff"))
+	replayed, other := h.newCheckedSignOn("a~2", "staff"), h.newCheckedSignOn("b~1", "staff")
+	h.requireSaved(newTokenRevocation("admin", "a~1"))
+	h.state = restoreCopy(t, h.state.TakeSnapshot())
+
+	h.requireRefused(replayed, wire.Refusal_CODE_UNAUTHENTICATED, "id_token")
+	h.advanceTime(time.Second)
+	h.requireSaved(other)
+	h.requireSaved(h.newCheckedSignOn("a~2", "staff"))
 }

@@ -115,6 +115,7 @@ func restore(snapshot *wire.Snapshot, loadDepots func() ([]restoredDepot, error)
 	s.access.RevokedKeyIDs, s.access.RevokedFingerprints = snapshot.RevokedKeyIds, snapshot.RevokedTokenFingerprints
 	s.access.TicketSeed = snapshot.TicketSeed
 	s.recordGroup, s.version4Billing = snapshot.RecordGroup, snapshot.Version4Billing
+	s.access.PersonRevocations = snapshot.PersonRevocations
 	s.lineage, s.holds, s.access.NodeKeys = snapshot.Lineage, snapshot.RestoreHolds, snapshot.NodeKeys
 	s.witnesses = snapshot.Witnesses
 	s.access.GatewayRevocationRevision = snapshot.GatewayRevocationRevision

@@ -58,6 +58,7 @@ func (s *State) TakeSnapshot() *Snapshot {
 			Lineage:                   s.lineage,
 			RestoreHolds:              s.holds,
 			Witnesses:                 s.witnesses,
+			PersonRevocations:         s.access.PersonRevocations,
 			NodeKeys:                  s.access.NodeKeys,
 			GatewayRevocationRevision: s.access.GatewayRevocationRevision,
 			LostEpochs:                s.lostEpochs.encode(),

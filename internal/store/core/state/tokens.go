@@ -5,6 +5,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/access"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 	"github.com/veltra-depots/ampgrant/internal/store/core/refusals"
 )
 
@@ -55,6 +56,9 @@ func (s *State) revokeToken(write *wire.Write, id string) *wire.WriteResult {
 	}
 	s.revision++
 	s.rememberRevokedToken(s.access.Tokens[id].GetFingerprint())
+	if revoked := s.access.Tokens[id]; revoked.IsPersonal() && !s.isReplaying(migrate.UncheckedSignOns) {
+		s.access.RecordPersonRevocation(revoked, s.rules.Clock.UnixMicros)
+	}
 	s.deleteToken(write.TokenId, s.access.Tokens[id])
 	return &wire.WriteResult{Version: s.revision}
 }

@@ -38,7 +38,7 @@ func (s *State) applyWrite(write *wire.Write, caller *wire.Token) *wire.WriteRes
 		return s.applyPlanningBatch(write, caller, batch)
 	}
 	if created := write.GetCreateToken(); created.IsPersonal() && !write.DryRun {
-		return s.createPersonalToken(caller, created)
+		return s.createPersonalToken(caller, created, write.SignOn)
 	}
 	if caller.IsPersonal() && write.GetRevokeTokenId() == caller.Id && !write.DryRun {
 		return s.signOut(caller)
