@@ -48,7 +48,8 @@ func (t *Table) ListPersonalTokens() []*wire.Token {
 func (t *Table) RecordPersonRevocation(personal *wire.Token, unixMicros int64) {
 	name := GetPersonName(personal)
 	others := slices.DeleteFunc(slices.Clone(t.PersonRevocations), func(revocation *wire.PersonRevocation) bool { return revocation.Name == name })
-	t.PersonRevocations = append(others[max(len(others)+1-MaxPersonalTokenCount, 0):], &wire.PersonRevocation{Name: name, UnixMicros: unixMicros})
+	t.PersonRevocations = others[max(len(others)+1-MaxPersonalTokenCount, 0):]
+	t.PersonRevocations = append(t.PersonRevocations, &wire.PersonRevocation{Name: name, UnixMicros: unixMicros})
 }
 
 // IsRevokedSince reports whether an admin has revoked a token of the same person since unixMicros. An ID token
