@@ -171,7 +171,7 @@ func (c *Client) ChangeBilling(ctx context.Context, change BillingChange) (chang
 	remaining := slices.Sorted(slices.Values(change.Sequences))
 	for {
 		change.Sequences = remaining[:min(len(remaining), MaxBillingPageCount)]
-		result, err := fetchJSON[BillingChangeResult](ctx, c, request{method: http.MethodPost, path: "/v1/billing/changes", body: change})
+		result, err := fetchJSON[BillingChangeResult](ctx, c, request{method: http.MethodPost, path: "/v1/billing/changes", body: change, singleAttempt: true})
 		if err != nil {
 			return changedCount, err
 		}

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -65,13 +64,13 @@ type BulkWriter struct {
 // bulkCall is one call of a BulkWriter.
 type bulkCall struct {
 	encoded json.RawMessage
-	// leave is set once the write has left the queue. The request ends when all its callers have called it.
-	leave func()
-	done  chan struct{}
+	// cancelRequest is set once the write has left the queue.
+	cancelRequest func()
+	done          chan struct{}
 	// These are valid once done is closed. mayHaveApplied says whether a failure leaves the outcome unknown.
-	result         BulkResult
-	err            error
-	mayHaveApplied bool
+	result                            BulkResult
+	err                               error
+	mayHaveApplied, isRequestCanceled bool
 }
 
 // NewBulkWriter returns a writer that is safe for concurrent use, and needs no closing.
@@ -105,10 +104,12 @@ func (w *BulkWriter) write(ctx context.Context, write BulkWrite, options WriteOp
 	select {
 	case <-call.done:
 	case <-ctx.Done():
-		if w.abandon(call) {
+		if !w.abandon(call) {
+			return nil, ctx.Err()
+		}
+		if <-call.done; call.err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrOutcomeUnknown, ctx.Err())
 		}
-		return nil, ctx.Err()
 	}
 	if call.err == nil {
 		return &WriteResult{Version: call.result.Version, Notices: call.result.Notices}, nil
@@ -116,11 +117,11 @@ func (w *BulkWriter) write(ctx context.Context, write BulkWrite, options WriteOp
 	if call.mayHaveApplied {
 		single.unresolvedErr = call.err
 	}
-	// The bulk request has made its own attempts, unless the node is of a release without that endpoint.
+	// The bulk request has made its own attempts, unless the node is of a release without that endpoint, or another call has canceled it.
 	isUnsupported := call.result.Problem == nil && HasStatus(call.err, http.StatusNotFound)
 	isRepeatable := call.result.Problem != nil && (call.result.Problem.Field == "Idempotency-Key" ||
 		isRetryable(call.err) && w.client.MaxAttempts != 1 && sleepBeforeRetry(ctx, call.err, initialRetryInterval))
-	if isUnsupported || isRepeatable {
+	if isUnsupported || isRepeatable || call.isRequestCanceled {
 		return fetchJSON[WriteResult](ctx, w.client, single)
 	}
 	if call.result.Problem == nil && call.mayHaveApplied {
@@ -149,11 +150,12 @@ func (w *BulkWriter) enqueue(call *bulkCall) {
 	}
 }
 
+// abandon cancels the whole request of a call that was sent. A further attempt with its write could undo the caller's next one.
 func (w *BulkWriter) abandon(call *bulkCall) (isSent bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if call.leave != nil {
-		call.leave()
+	if call.cancelRequest != nil {
+		call.cancelRequest()
 		return true
 	}
 	w.queue = slices.DeleteFunc(w.queue, func(queued *bulkCall) bool { return queued == call })
@@ -169,14 +171,8 @@ func (w *BulkWriter) sendQueueLocked() {
 		return
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	var leftCount atomic.Int32
-	leave := func() {
-		if int(leftCount.Add(1)) == len(calls) {
-			cancel()
-		}
-	}
 	for _, call := range calls {
-		call.leave = leave
+		call.cancelRequest = cancel
 	}
 	w.requestCount++
 	go func() {
@@ -202,6 +198,7 @@ func (c *Client) sendBulk(ctx context.Context, calls []*bulkCall) {
 	// Of several successful transmissions, only one response is read.
 	mayHaveApplied := bulk.unresolvedErr != nil || bulk.successCount.Load() > 1 || err != nil && bulk.successCount.Load() > 0
 	for index, each := range calls {
+		each.isRequestCanceled = err != nil && ctx.Err() != nil
 		if each.err, each.mayHaveApplied = err, mayHaveApplied; err == nil {
 			each.result = results[index]
 		}

@@ -7,6 +7,8 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"path"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -101,4 +103,60 @@ func TestBulkWriterSendsSingleWritesToANodeWithoutTheEndpoint(t *testing.T) {
 	result, err := writer.DeleteRule(t.Context(), "a", WriteOptions{})
 	require.NoError(t, err)
 	assert.EqualValues(t, 7, result.Version)
+}
+
+func TestBulkWriterSendsNoWriteAfterItsCallHasEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const outageDuration = 300 * time.Millisecond
+		var mutex sync.Mutex
+		var savedIDs []string
+		startTime := time.Now()
+		writer := newTestBulkWriter(func(w http.ResponseWriter, request *http.Request) {
+			if time.Since(startTime) < outageDuration {
+				w.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			writes := []BulkWrite{{ID: path.Base(request.URL.Path)}}
+			if request.Method == http.MethodPost {
+				assert.NoError(t, json.NewDecoder(request.Body).Decode(&writes))
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, write := range writes {
+				savedIDs = append(savedIDs, write.ID)
+			}
+			results := slices.Repeat([]BulkResult{{Version: 1}}, len(writes))
+			assert.NoError(t, json.NewEncoder(w).Encode(map[string]any{"version": 1, "results": results}))
+		})
+		// The last two calls share a request.
+		var calls sync.WaitGroup
+		for _, id := range []string{"first", "expired", "waiting"} {
+			calls.Go(func() {
+				timeout := time.Minute
+				if id == "expired" {
+					timeout = outageDuration / 3
+				}
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				defer cancel()
+				_, err := writer.DeleteRule(ctx, id, WriteOptions{})
+				assert.Equal(t, id == "expired", err != nil, "%s: %v", id, err)
+			})
+			synctest.Wait()
+		}
+		calls.Wait()
+		assert.ElementsMatch(t, []string{"first", "waiting"}, savedIDs)
+	})
+}
+
+func TestBillingChangeIsNotRepeatedAfterALostReply(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		requestCount := 0
+		writer := newTestBulkWriter(func(w http.ResponseWriter, _ *http.Request) {
+			requestCount++
+			w.WriteHeader(http.StatusGatewayTimeout)
+		})
+		_, err := writer.client.ChangeBilling(t.Context(), BillingChange{Action: "retry", Charger: "van"})
+		assert.ErrorIs(t, err, ErrOutcomeUnknown)
+		assert.Equal(t, 1, requestCount)
+	})
 }

@@ -62,6 +62,8 @@ type Call struct {
 	Token    *wire.Token
 	// StoreUnixMicros is the store's clock.
 	StoreUnixMicros int64
+	// KeepsAheadTimes is set for migrate.AheadCallTimesByArrival.
+	KeepsAheadTimes bool
 }
 
 // IsReading reports whether the write is a meter's reading.

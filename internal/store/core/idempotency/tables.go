@@ -100,8 +100,12 @@ func (t *Table) SetWatermark(fingerprint uint64, watermark Watermark) {
 	t.watermarks[fingerprint] = watermark
 }
 
-// AddRecord takes a complete record.
+// AddRecord takes a complete record from a snapshot.
 func (t *Table) AddRecord(record Record) {
+	t.addRecord(Call{KeepsAheadTimes: true}, record)
+}
+
+func (t *Table) addRecord(call Call, record Record) {
 	if t.recordCounts[record.TokenFingerprint]++; t.queue.FindRecord(record.Key) != nil {
 		t.repeatCounts[record.Key]++
 	}
@@ -109,12 +113,12 @@ func (t *Table) AddRecord(record Record) {
 		*t.getRefusalCount(record.Key)++
 	}
 	if dropped := t.queue.AddRecord(record); len(dropped) > 0 {
-		t.evictRecords(dropped)
+		t.evictRecords(call, dropped)
 	}
 }
 
 // evictRecords adds those records again whose tokens are within their shares. It does not modify pending.
-func (t *Table) evictRecords(pending []Record) {
+func (t *Table) evictRecords(call Call, pending []Record) {
 	// Newer records come first, so that none is hidden by an older one with its key.
 	for len(pending) > 0 {
 		record := pending[len(pending)-1]
@@ -131,7 +135,7 @@ func (t *Table) evictRecords(pending []Record) {
 			*t.getRefusalCount(record.Key)--
 		}
 		if isNeeded {
-			watermark.RecordEviction(record.CallTime)
+			watermark.RecordEviction(call.getEvictedTime(record.CallTime))
 			t.watermarks[fingerprint] = watermark
 		}
 	}
@@ -200,7 +204,7 @@ func (t *Tables) AddRecord(call Call, record Record) {
 	if _, exists := table.watermarks[record.TokenFingerprint]; !exists {
 		table.SetWatermark(record.TokenFingerprint, Watermark{})
 	}
-	table.AddRecord(record)
+	table.addRecord(call, record)
 }
 
 // CheckUnknownKey implements Store.

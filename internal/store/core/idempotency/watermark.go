@@ -16,6 +16,15 @@ type Watermark struct {
 	MaxCallUnixMicros, MaxAheadCallUnixMicros int64
 }
 
+// getEvictedTime returns the time with which a record enters its watermark when c evicts it. MaxAheadCallUnixMicros
+// refuses no call within maxNewCallAge of the store's clock, so a time that is no further ahead by now counts as a usual one.
+func (c Call) getEvictedTime(recorded CallTime) CallTime {
+	if unixMicros := recorded.GetUnixMicros(); !c.KeepsAheadTimes && unixMicros <= c.StoreUnixMicros+maxNewCallAge.Microseconds() {
+		return CallTime(unixMicros)
+	}
+	return recorded
+}
+
 // RecordEviction raises the watermark to the call time of an evicted record.
 func (w *Watermark) RecordEviction(callTime CallTime) {
 	*w = Watermark{true, max(w.MaxCallUnixMicros, int64(callTime)), max(w.MaxAheadCallUnixMicros, -int64(callTime))}

@@ -131,6 +131,8 @@ const (
 	FactsDroppedAtOnce = Behavior(Version5)
 	// UndatedProfileDoubts stores no profile_doubt_epoch when a delegation is closed.
 	UndatedProfileDoubts = Behavior(Version5)
+	// AheadCallTimesByArrival treats an evicted call time as ahead of the clock if it was so at its arrival.
+	AheadCallTimesByArrival = Behavior(Version5)
 	// AdditionsKeepVerification lets a held depot stay verified when a charger is added to it.
 	AdditionsKeepVerification = Behavior(Version5)
 )

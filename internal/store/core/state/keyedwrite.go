@@ -25,6 +25,7 @@ func (s *State) applyKeyedWrite(prepared *wire.ClientWrite) *wire.WriteResult {
 		return s.applyPreparedWrite(prepared, caller, omitted)
 	}
 	call, key := idempotency.Call{Prepared: prepared, Token: caller, StoreUnixMicros: s.rules.Clock.UnixMicros}, idempotency.Key(prepared.KeyHash)
+	call.KeepsAheadTimes = s.isReplaying(migrate.AheadCallTimesByArrival)
 	if earlier := s.keys.FindRecord(call, key); earlier != nil {
 		if result := s.answerRepeat(prepared, caller, earlier); result != nil {
 			return result

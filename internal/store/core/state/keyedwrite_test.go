@@ -228,3 +228,22 @@ func TestNewTokenDoesNotInheritTheKeysOfItsID(t *testing.T) {
 		assert.Equal(t, saved.Version, f.writeRule("dispatcher", "reused", f.now, false).Version)
 	})
 }
+
+func TestRepeatFromAFastClockIsRefusedAtAnyLaterTime(t *testing.T) {
+	for _, lead := range []time.Duration{11 * time.Second, 15 * time.Second, time.Minute} {
+		runKeyTest(t, func(t *testing.T, f *keyFixture) {
+			callTime := f.now.Add(lead)
+			require.Nil(t, f.writeRule("dispatcher", "saved", callTime, false).Refusal)
+			// The writes of one second evict the key.
+			f.maxAmps = 8
+			for index := range displacingWriteCount {
+				require.Nil(t, f.writeRule("dispatcher", strconv.Itoa(index), callTime.Add(time.Duration(index+1)*time.Microsecond), false).Refusal)
+				f.now = f.now.Add(-time.Second)
+			}
+			f.maxAmps = 10
+			for f.now.Before(callTime.Add(2 * time.Minute)) {
+				require.Contains(t, f.writeRule("dispatcher", "saved", callTime, false).Refusal.GetMessage(), "cannot tell", "lead %v", lead)
+			}
+		})
+	}
+}
