@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/token"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/provision"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 	"github.com/veltra-depots/ampgrant/test/releases"
@@ -32,19 +34,39 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 			// After a difference, each further subtest would wait out its timeout too.
 			require.True(t, t.Run("data directory", func(t *testing.T) { checkExchanges(t, resumed, readExchanges(t, commit, releases.ResumedFile)) }))
 			t.Run("second start", func(t *testing.T) { checkExchanges(t, resumed, readExchanges(t, commit, releases.ResumedFile)) })
-			for name, directory := range map[string]string{"released backup": releases.Extract(t, commit), "upgraded backup": resumed} {
-				t.Run(name, func(t *testing.T) {
-					bearer, err := releases.RestoreBackup(binary, directory)
-					require.NoError(t, err)
-					confirmation := releases.Exchange{Request: releases.NewConfirmation(bearer), Response: releases.Response{Status: http.StatusOK, Body: object{}}}
-					checkExchanges(t, directory, slices.Insert(readExchanges(t, commit, releases.RestoredFile), 0, confirmation))
-				})
+			t.Run("released backup", func(t *testing.T) { checkRestore(t, commit, releases.Extract(t, commit), releases.BackupFile) })
+			t.Run("upgraded backup", func(t *testing.T) { checkRestore(t, commit, resumed, releases.BackupFile) })
+			if releases.HasArchive(resumed) {
+				t.Run("released archive", func(t *testing.T) { checkRestore(t, commit, releases.Extract(t, commit), releases.ArchiveDirectory) })
 			}
 			t.Run("dev", func(t *testing.T) {
-				checkDevResumes(devDirectory{t: t, path: releases.Extract(t, commit), basePort: basePort})
+				directory := releases.Extract(t, commit)
+				if releases.HasArchive(directory) {
+					closeSites(t, directory, "a-yard", "b-yard")
+				}
+				checkDevResumes(devDirectory{t: t, path: directory, basePort: basePort}, readExchanges(t, commit, releases.ResumedFile))
 			})
 		})
 	}
+}
+
+func checkRestore(t *testing.T, commit, directory, source string) {
+	request, err := releases.Restore(binary, directory, source)
+	require.NoError(t, err)
+	first := releases.Exchange{Request: request, Response: releases.Response{Status: http.StatusOK, Body: object{}}}
+	checkExchanges(t, directory, slices.Insert(readExchanges(t, commit, releases.RestoredFile), 0, first))
+}
+
+// closeSites ends the open delegations, since the copy of a site's lock file is another lock.
+func closeSites(t *testing.T, directory string, depotIDs ...string) {
+	tokens, err := provision.Directory(filepath.Join(directory, "nodes")).ReadTokens()
+	require.NoError(t, err)
+	var exchanges []releases.Exchange
+	for _, id := range depotIDs {
+		request := releases.Request{Route: "POST /v1/depots/" + id + "/close-site", Bearer: tokens[token.RoleAdmin]}
+		exchanges = append(exchanges, releases.Exchange{Request: request, Response: releases.Response{Status: http.StatusOK, Body: object{}}})
+	}
+	checkExchanges(t, directory, exchanges)
 }
 
 // reserveReleasedPorts waits because another run of the test may use the same ports.
@@ -139,10 +161,21 @@ func checkExchanges(t *testing.T, directory string, exchanges []releases.Exchang
 	require.NoError(t, client.New(nodes.APIURL, tokens[token.RoleAdmin]).DownloadBackup(t.Context(), backup))
 }
 
-// checkDevResumes requires that a charger with its old key follows a new rule, and that
-// the depots are as the released binary's API had left them.
-func checkDevResumes(directory devDirectory) {
+// constantRoutes read what running chargers do not change.
+var constantRoutes = regexp.MustCompile(`^GET /v1/(topology|rules$|rules\?|tokens|departures|vehicles|billing|events)|/(tariff|plan-settings)$`)
+
+// checkDevResumes requires that the finalization keeps the data, that a charger with its old key
+// follows a new rule, and that the depots are as the released binary's API had left them.
+func checkDevResumes(directory devDirectory, exchanges []releases.Exchange) {
 	run := directory.start("--idle")
+	var finalized object
+	waitUntil(run.t, func() error { return run.call(http.MethodPost, "/v1/cluster/finalize", nil, &finalized) })
+	assert.EqualValues(run.t, wire.Version, finalized["cluster_version"])
+	for _, exchange := range exchanges {
+		if constantRoutes.MatchString(exchange.Request.Route) {
+			waitUntil(run.t, func() error { return exchange.Check(run.manifest.APIURL) })
+		}
+	}
 	assert.ErrorContains(run.t, run.call(http.MethodGet, "/v1/depots/b-closing", nil, nil), "status 404")
 	run.putRule("after-upgrade", newChargerCap("b-van", 13))
 	run.callSimulator(http.MethodPatch, "/v1/chargers/b-van", object{"demand_max_amps": 32}, nil)

@@ -1,6 +1,7 @@
 package releases
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/json"
 	"fmt"
@@ -10,7 +11,11 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"time"
 )
+
+// requestTimeout also ends an event stream that has too few events.
+const requestTimeout = 30 * time.Second
 
 // Request is a request to the REST API or to a simulator.
 type Request struct {
@@ -19,6 +24,8 @@ type Request struct {
 	Bearer string      `json:"bearer"`
 	Header http.Header `json:"header,omitempty"`
 	Body   any         `json:"body,omitempty"`
+	// EventCount is how many events of a stream to read. Their list is the body of the response.
+	EventCount int `json:"event_count,omitempty"`
 }
 
 // Response has the body as decoded JSON.
@@ -48,16 +55,33 @@ func (r Request) Send(baseURL string) (Response, error) {
 	}
 	maps.Copy(request.Header, r.Header)
 	request.Header.Set("Authorization", "Bearer "+r.Bearer)
-	response, err := http.DefaultClient.Do(request)
+	response, err := (&http.Client{Timeout: requestTimeout}).Do(request)
 	if err != nil {
 		return Response{}, err
 	}
 	defer response.Body.Close()
 	result := Response{Status: response.StatusCode, ETag: response.Header.Get("ETag")}
-	if content, err = io.ReadAll(response.Body); err == nil && len(content) > 0 {
+	if r.EventCount > 0 && response.StatusCode == http.StatusOK {
+		result.Body, err = readEvents(response.Body, r.EventCount)
+	} else if content, err = io.ReadAll(response.Body); err == nil && len(content) > 0 {
 		err = json.Unmarshal(content, &result.Body)
 	}
 	return result, err
+}
+
+// readEvents returns the data of count events. The messages that only move the cursor have none.
+func readEvents(stream io.Reader, count int) (events []any, err error) {
+	lines := bufio.NewScanner(stream)
+	for len(events) < count && lines.Scan() {
+		if data, isData := strings.CutPrefix(lines.Text(), "data: "); isData && data != "{}" {
+			var event any
+			if err := json.Unmarshal([]byte(data), &event); err != nil {
+				return nil, err
+			}
+			events = append(events, event)
+		}
+	}
+	return events, lines.Err()
 }
 
 // Check sends the request, and lists each recorded value that the response lacks or has changed.

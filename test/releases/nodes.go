@@ -32,15 +32,34 @@ func FormatAddress(port int) string {
 	return fmt.Sprint("127.0.0.1:", port)
 }
 
-// RestoreBackup replaces the store's data by BackupFile. It returns the token that
-// confirms the restore, which is empty in the first release.
-func RestoreBackup(binary, directory string) (bearer string, err error) {
+// HasArchive reports whether directory has an ArchiveDirectory.
+func HasArchive(directory string) bool {
+	_, err := os.Stat(filepath.Join(directory, ArchiveDirectory))
+	return err == nil
+}
+
+// Restore replaces the store's data by source, which is BackupFile or ArchiveDirectory. It returns the request that must precede all others,
+// which has no Bearer in the first release. A release with an archiver would replay the old logs too, so they are deleted first.
+func Restore(binary, directory, source string) (Request, error) {
+	if !HasArchive(directory) {
+		bearer, err := RunRestoreCommand(binary, directory, source)
+		return Request{Route: "POST /v1/cluster/confirm", Bearer: bearer, Header: http.Header{"Idempotency-Key": {"confirm"}}}, err
+	}
+	if err := os.RemoveAll(filepath.Join(directory, StoreDirectory)); err != nil {
+		return Request{}, err
+	}
+	bearer, err := RunRestoreCommand(binary, directory, source)
+	return Request{Route: "POST /v1/tokens:enable", Bearer: bearer, Body: map[string]any{"all": true}}, err
+}
+
+// RunRestoreCommand returns the token that confirms the restore, which is empty in the first release.
+func RunRestoreCommand(binary, directory, source string) (bearer string, err error) {
 	layout, err := ReadLayout(directory)
 	if err != nil {
 		return "", err
 	}
 	member := fmt.Sprintf("store-1=%s=%s", FormatAddress(layout.StorePorts[0]), filepath.Join(directory, StoreDirectory))
-	command := exec.Command(binary, "cluster", "restore", filepath.Join(directory, BackupFile), "--member", member, "--confirm-stopped", "--json")
+	command := exec.Command(binary, "cluster", "restore", filepath.Join(directory, source), "--member", member, "--confirm-stopped", "--json")
 	command.Stderr = os.Stderr
 	output, err := command.Output()
 	if err != nil {
@@ -49,11 +68,6 @@ func RestoreBackup(binary, directory string) (bearer string, err error) {
 	var recovery struct{ Token string }
 	err = json.Unmarshal(output, &recovery)
 	return recovery.Token, err
-}
-
-// NewConfirmation takes the result of RestoreBackup.
-func NewConfirmation(bearer string) Request {
-	return Request{Route: "POST /v1/cluster/confirm", Bearer: bearer, Header: http.Header{"Idempotency-Key": {"confirm"}}}
 }
 
 // Nodes is a store, an api node and a controller. Without a gateway no charger can

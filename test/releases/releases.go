@@ -15,15 +15,17 @@ import (
 )
 
 // Commits names the releases, oldest first.
-var Commits = []string{"f5d0639", "fbd6c88", "cd1c64c", "935a1abd"}
+var Commits = []string{"f5d0639", "fbd6c88", "cd1c64c", "935a1abd", "b90c7a6e"}
 
 // The entries of an archive, beside those of a directory of "ampgrant dev".
 const (
 	// BackupFile holds the state at the end of the log in StoreDirectory.
 	BackupFile     = "backup"
 	StoreDirectory = "nodes/store-1/data"
+	// ArchiveDirectory has a base and the log up to BackupFile. Releases before b90c7a6e had no archiver.
+	ArchiveDirectory = "archive"
 	// Each of these two is a JSON list of Exchange: from the nodes of StartNodes on the
-	// directory as it is, and after RestoreBackup.
+	// directory as it is, and after Restore.
 	ResumedFile  = "resumed.json"
 	RestoredFile = "restored.json"
 )

@@ -29,6 +29,8 @@ type recorder struct {
 	// keyedWrites are the saved writes that had an Idempotency-Key.
 	keyedWrites        []releases.Request
 	startTime, endTime time.Time
+	// eventCursor precedes the events of the second region.
+	eventCursor string
 }
 
 // startDev returns the function that kills all nodes.
@@ -87,11 +89,27 @@ func (r *recorder) startNode(name string) {
 	go func() { _ = command.Wait() }() // signalNode ends it.
 }
 
-func (r *recorder) saveBackup() {
-	command := exec.Command(r.binary, "cluster", "backup", filepath.Join(r.directory, releases.BackupFile))
+func (r *recorder) newAdminCommand(arguments ...string) *exec.Cmd {
+	command := exec.Command(r.binary, arguments...)
 	command.Env = []string{"AMPGRANT_API_URL=" + r.manifest.APIURL, "AMPGRANT_TOKEN=" + r.bearers["admin"]}
 	command.Stderr = os.Stderr
-	requireSuccess(command.Run())
+	return command
+}
+
+func (r *recorder) saveBackup() {
+	requireSuccess(r.newAdminCommand("cluster", "backup", filepath.Join(r.directory, releases.BackupFile)).Run())
+}
+
+// startArchiver returns the function that lets it catch up, and then kills the store, so that no entry follows the backup.
+func (r *recorder) startArchiver() (stop func()) {
+	archiver := r.newAdminCommand("cluster", "backup", "--follow", filepath.Join(r.directory, releases.ArchiveDirectory))
+	startProcess(archiver)
+	return func() {
+		time.Sleep(3 * pollInterval)
+		r.signalNode("store-1", syscall.SIGKILL)
+		requireSuccess(archiver.Process.Signal(syscall.SIGTERM))
+		requireSuccess(archiver.Wait())
+	}
 }
 
 // sendRequest repeats a request while the nodes are unavailable.

@@ -34,15 +34,15 @@ func (r *recorder) recordExchanges(isRestored bool) []releases.Exchange {
 	directory := requireValue(os.MkdirTemp("", "ampgrant-release-"))
 	defer os.RemoveAll(directory)
 	requireSuccess(releases.CopyPrivately(directory, os.DirFS(r.directory)))
-	recoveryBearer := ""
+	var firstRequest releases.Request
 	if isRestored {
-		recoveryBearer = requireValue(releases.RestoreBackup(r.binary, directory))
+		firstRequest = requireValue(releases.Restore(r.binary, directory, releases.BackupFile))
 	}
 	nodes := requireValue(releases.StartNodes(r.binary, directory, os.Stderr))
 	defer func() { requireSuccess(nodes.Kill()) }()
 
-	if recoveryBearer != "" {
-		requireStatus(http.StatusOK, nodes.APIURL, releases.NewConfirmation(recoveryBearer))
+	if firstRequest.Bearer != "" {
+		requireStatus(http.StatusOK, nodes.APIURL, firstRequest)
 	}
 	// The cause of the last gap in a history is known once the new owner has reported.
 	time.Sleep(3 * settleDuration)
@@ -50,6 +50,9 @@ func (r *recorder) recordExchanges(isRestored bool) []releases.Exchange {
 	e.recordConfiguration(isRestored)
 	if r.version >= 2 {
 		e.recordHistories()
+	}
+	if r.version >= 5 {
+		e.recordVersion5Records(isRestored)
 	}
 	for _, request := range r.keyedWrites {
 		e.recordResponse(request, isVolatile)

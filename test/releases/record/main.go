@@ -52,14 +52,17 @@ func main() {
 
 // trimDirectory removes the preallocated space, and the files that name this machine's paths.
 func trimDirectory(directory string) {
-	walDirectories := filepath.Join(directory, releases.StoreDirectory, "raft", "*", "wal")
-	for _, path := range requireValue(filepath.Glob(filepath.Join(walDirectories, "*.wal"))) {
+	listFiles := func(pattern string) []string {
+		return slices.Concat(
+			requireValue(filepath.Glob(filepath.Join(directory, releases.StoreDirectory, pattern))),
+			requireValue(filepath.Glob(filepath.Join(directory, releases.StoreDirectory, "records", "*", pattern))))
+	}
+	for _, path := range listFiles("raft/*/wal/*.wal") {
 		content := requireValue(os.ReadFile(path))
 		requireSuccess(os.Truncate(path, int64(len(bytes.TrimRight(content, "\x00"))/walPaddingBytes+2)*walPaddingBytes))
 	}
 	for _, path := range slices.Concat(
-		requireValue(filepath.Glob(filepath.Join(walDirectories, "*.tmp"))),
-		requireValue(filepath.Glob(filepath.Join(directory, releases.StoreDirectory, "archive*"))),
+		listFiles("raft/*/wal/*.tmp"), listFiles("archive*"), listFiles("raft/reserve*"),
 		[]string{filepath.Join(directory, "logs")},
 	) {
 		requireSuccess(os.RemoveAll(path))

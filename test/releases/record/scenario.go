@@ -26,13 +26,17 @@ const snapshotRegion, logRegion = "a", "b"
 func (r *recorder) runScenario() {
 	r.startTime = time.Now()
 	first, second := r.newRegion(snapshotRegion), r.newRegion(logRegion)
-	defer r.startDev(object{"depots": []object{first.north, first.south, first.closing, second.north, second.south, second.closing}})()
+	depots := []object{first.north, first.south, first.closing, second.north, second.south, second.closing}
+	if r.version >= 5 {
+		depots = append(depots, first.newYard(), second.newYard())
+	}
+	defer r.startDev(object{"depots": depots})()
 
 	first.makeChanges()
 	// The snapshot gets an unconfirmed restore, and the log its confirmation.
 	r.saveBackup()
 	r.signalNode("store-1", syscall.SIGKILL)
-	r.bearers["recovery"] = requireValue(releases.RestoreBackup(r.binary, r.directory))
+	r.bearers["recovery"] = requireValue(releases.RunRestoreCommand(r.binary, r.directory, releases.BackupFile))
 	r.startNode("store-1")
 	time.Sleep(3 * settleDuration)
 	r.forceSnapshot(first)
@@ -40,6 +44,10 @@ func (r *recorder) runScenario() {
 		r.saveWrite("recovery", "POST /v1/cluster/confirm", nil)
 	}
 	r.changeNodes()
+	if r.version >= 5 {
+		defer r.startArchiver()()
+		r.eventCursor = r.readEventCursor()
+	}
 	second.makeChanges()
 	r.endTime = time.Now()
 	// The night's shortfalls would otherwise grow whenever the data is opened in that night.
@@ -54,6 +62,9 @@ func (r *recorder) runScenario() {
 	// Without controllers, no entry follows the backup.
 	r.signalNode("controller-1", syscall.SIGKILL)
 	r.signalNode("controller-2", syscall.SIGKILL)
+	if r.version >= 5 {
+		r.killSites()
+	}
 	time.Sleep(settleDuration)
 	r.saveBackup()
 }
@@ -125,6 +136,14 @@ func (r *recorder) getLooseningQuery() string {
 		return ""
 	}
 	return "?allow_loosening=true"
+}
+
+// getRewiringQuery continues getLooseningQuery.
+func (g *region) getRewiringQuery(chargerSuffix string) string {
+	if g.version < 5 {
+		return ""
+	}
+	return "&confirm_rewired=" + g.formatID(chargerSuffix)
 }
 
 func (r *recorder) createToken(creatorID string, spec object) {
@@ -210,6 +229,9 @@ func (g *region) makeChanges() {
 	g.changeTopology()
 	if g.version >= 3 {
 		g.makeVersion3Changes()
+	}
+	if g.version >= 5 {
+		g.makeVersion5Changes()
 	}
 	if g.version >= 2 {
 		g.changeKeys()
@@ -347,7 +369,7 @@ func (g *region) changeTopology() {
 func (g *region) makeVersion3Changes() {
 	maps.Copy(g.south["chargers"].([]object)[3], object{"settle_seconds": 5, "ocpp": object{"trust": "acknowledged"}})
 	g.south["chargers"].([]object)[4]["phases"] = []int{1}
-	g.saveWrite("admin", "PUT /v1/depots/"+g.formatID("south")+g.getLooseningQuery(), g.south)
+	g.saveWrite("admin", "PUT /v1/depots/"+g.formatID("south")+g.getLooseningQuery()+g.getRewiringQuery("dc"), g.south)
 	// A removed depot is still draining.
 	g.putRule("fleet-total", "safety", object{"fleet": true}, object{"total_max_amps": 5000})
 	g.putRule("fleet-cap", "safety", object{"fleet": true}, object{"max_amps": 190})
