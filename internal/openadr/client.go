@@ -2,14 +2,15 @@ package openadr
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"net/url"
 	"slices"
+	"strings"
+	"sync"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
@@ -37,98 +38,78 @@ type Client struct {
 
 	// unlistedRuleIDs are the saved rules that the previous poll no longer found in the program.
 	unlistedRuleIDs map[string]bool
-	// sentReports has the names of the reports that the server is known to have.
-	sentReports map[string]bool
+	reporter        reporter
 }
 
-// schedule is the content of a program.
-type schedule struct {
-	// segments is by payload type.
-	segments map[string][]segment
-	// problems has an error for each event that was left out.
-	problems []error
-	events   []*event
+// Run polls until ctx ends. Caps, prices and reports each have their own goroutine, so that none waits for another.
+// It calls LogChange concurrently, also whenever the warnings change.
+func (c *Client) Run(ctx context.Context, pollInterval time.Duration) {
+	var mutex sync.Mutex
+	results, previousState := map[string]error{}, ""
+	recordResult := func(task string, err error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		results[task] = err
+		state := "The program is followed."
+		if err := errors.Join(results["caps"], results["prices"], results["reports"]); err != nil {
+			state = "Warning: " + strings.ReplaceAll(err.Error(), "\n", "; ")
+		} else if len(results) < 3 {
+			return
+		}
+		if state != previousState && ctx.Err() == nil {
+			previousState = state
+			c.LogChange(state)
+		}
+	}
+
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	// A poll that finds the prices busy drops its schedule, and the next one brings a newer.
+	schedules := make(chan *schedule, 1)
+	defer close(schedules)
+	tasks.Go(func() {
+		for s := range schedules {
+			recordResult("prices", c.savePrices(ctx, time.Now(), s))
+		}
+	})
+	tasks.Go(func() {
+		for ; ctx.Err() == nil; _ = wait.Sleep(ctx, pollInterval) {
+			recordResult("reports", c.pollReports(ctx))
+		}
+	})
+	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, pollInterval) {
+		s, err := c.pollCaps(ctx)
+		if recordResult("caps", err); s != nil && len(schedules) == 0 {
+			schedules <- s
+		}
+	}
 }
 
-// Poll brings the rules and prices up to date, and sends the reports that are due. A failure lifts no cap.
-func (c *Client) Poll(ctx context.Context, now time.Time) error {
+// pollCaps brings the rules up to date, and returns the schedule if it could be read. A failure lifts no cap.
+func (c *Client) pollCaps(ctx context.Context) (*schedule, error) {
 	unlistedRuleIDs := c.unlistedRuleIDs
 	c.unlistedRuleIDs = nil
-	s, err := c.fetchSchedule(ctx, now)
+	// A server may keep any number of past events.
+	s, err := c.fetchSchedule(ctx, url.Values{"active": {"true"}})
 	if err != nil {
-		return fmt.Errorf("the saved caps stay, because the program cannot be read: %w", err)
+		return nil, fmt.Errorf("the saved caps stay, because the program cannot be read: %w", err)
 	}
-	errs := append(slices.Clone(s.problems), c.saveRules(ctx, now, s, unlistedRuleIDs))
-	depotIDs, err := c.listDepotIDs(ctx)
-	if err == nil {
-		errs = append(errs, c.savePrices(ctx, now, depotIDs, s.segments[typePrice]), c.sendReports(ctx, now, depotIDs, s.events))
-	}
-	return errors.Join(append(errs, err)...)
+	return s, c.saveRules(ctx, time.Now(), s, unlistedRuleIDs)
 }
 
-func (c *Client) fetchSchedule(ctx context.Context, now time.Time) (*schedule, error) {
-	if err := c.Server.authenticate(ctx); err != nil {
-		return nil, err
-	}
-	found, err := c.Server.findProgram(ctx, c.ProgramName, c.Targets)
-	if err != nil {
-		return nil, err
-	}
-	objects, err := c.Server.listTargetedObjects(ctx, "/events", url.Values{"programID": {found.ID}}, c.Targets)
-	if err != nil {
-		return nil, err
-	}
-	// The window moves once a day, so that a repeating event keeps its rules.
-	s, window := &schedule{segments: map[string][]segment{}}, period{now.Truncate(day), now.Truncate(day).Add(horizon + day)}
-	for _, id := range slices.Sorted(maps.Keys(objects)) {
-		if err := c.addEvent(s, objects[id], found, window); err != nil {
-			s.problems = append(s.problems, fmt.Errorf("event %.128s is not followed, and no cap is lifted while it exists: %w", id, err))
-		}
-	}
-	for payloadType, segments := range s.segments {
-		s.segments[payloadType] = resolveOverlaps(payloadType, segments)
-	}
-	return s, nil
-}
-
-func (c *Client) addEvent(s *schedule, content json.RawMessage, source *program, window period) error {
-	e := new(event)
-	if err := json.Unmarshal(content, e); err != nil {
-		return err
-	}
-	isTarget := func(target string) bool { return slices.Contains(c.Targets, target) }
-	if e.ProgramID != source.ID || len(c.Targets) > 0 && len(e.Targets) > 0 && !slices.ContainsFunc(e.Targets, isTarget) {
-		return nil
-	}
-	intervals, err := e.listIntervals(window)
-	if err != nil {
-		return err
-	}
-	s.events = append(s.events, e)
-	var errs []error
-	for _, payloadType := range []string{typeImportLimit, typeSimple, typePrice} {
-		segments, err := e.listSegments(payloadType, intervals, source.PayloadDescriptors)
-		if payloadType == typeSimple && len(segments) > 0 && len(c.SimplePercents) == 0 {
-			segments, err = nil, errors.New("SIMPLE needs --simple-percents")
-		}
-		s.segments[payloadType], errs = append(s.segments[payloadType], segments...), append(errs, err)
-	}
-	return errors.Join(errs...)
-}
-
-func (c *Client) listDepotIDs(ctx context.Context) (ids []string, err error) {
-	if c.Scope.Depot != "" {
-		return []string{c.Scope.Depot}, nil
-	}
+// listDepots returns those of the scope, in id order.
+func (c *Client) listDepots(ctx context.Context) ([]client.DepotSummary, error) {
 	list, err := c.API.ListDepots(ctx)
 	if err != nil {
 		return nil, err
 	}
-	for _, depot := range list.Depots {
-		if c.Scope.MatchesLabels(depot.Labels) {
-			ids = append(ids, depot.ID)
-		}
+	depots := slices.DeleteFunc(list.Depots, func(depot client.DepotSummary) bool {
+		return depot.ID != c.Scope.Depot && (c.Scope.Depot != "" || !c.Scope.MatchesLabels(depot.Labels))
+	})
+	if c.Scope.Depot != "" && len(depots) == 0 {
+		// A removed depot keeps its records.
+		depots = append(depots, client.DepotSummary{DepotHeader: client.DepotHeader{ID: c.Scope.Depot}})
 	}
-	slices.Sort(ids)
-	return ids, nil
+	slices.SortFunc(depots, func(a, b client.DepotSummary) int { return strings.Compare(a.ID, b.ID) })
+	return depots, nil
 }

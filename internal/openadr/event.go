@@ -1,19 +1,25 @@
 // Package openadr is a client (VEN) of OpenADR 3.1. It turns the events of one program into utility caps and
-// prices, and reports the depots' demand. It keeps no state: each poll compares the whole program with what is saved.
+// prices, and reports the depots' demand. It keeps no files: each poll compares the whole program with what is saved.
 package openadr
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"regexp"
-	"strconv"
+	"math"
 	"strings"
 	"time"
+
+	"github.com/sosodev/duration"
 )
 
-// maxIntervalCount bounds the expansion of one event.
-const maxIntervalCount = 20_000
+const (
+	// maxIntervalCount bounds the expansion of one event.
+	maxIntervalCount = 20_000
+	// maxDuration leaves a margin before the overflow of a time.Duration.
+	maxDuration = 150 * 365 * day
+)
 
 // distantFuture is the end of an interval that lasts for ever.
 var distantFuture = time.Date(9000, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -34,7 +40,8 @@ type event struct {
 	IntervalPeriod     intervalPeriod      `json:"intervalPeriod"`
 	Intervals          []interval          `json:"intervals"`
 	PayloadDescriptors []payloadDescriptor `json:"payloadDescriptors"`
-	ReportDescriptors  []reportDescriptor  `json:"reportDescriptors"`
+	// ReportDescriptors stays undecoded, so that a bad one costs no cap.
+	ReportDescriptors json.RawMessage `json:"reportDescriptors"`
 }
 
 type intervalPeriod struct {
@@ -66,6 +73,13 @@ type period struct {
 	start, end time.Time
 }
 
+func getLater(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}
+
 func (p period) overlaps(other period) bool {
 	return p.start.Before(other.end) && other.start.Before(p.end)
 }
@@ -87,31 +101,41 @@ type datedInterval struct {
 	period
 	// index counts the occurrences of all intervals from the event's start.
 	index int
+	// uncutEnd is the end that it would have without the event's duration.
+	uncutEnd time.Time
+	// isLast is set if no occurrence follows, even after the window.
+	isLast bool
 }
-
-var durationPattern = regexp.MustCompile(`^P(?:(\d{1,4})Y)?(?:(\d{1,5})M)?(?:(\d{1,6})W)?(?:(\d{1,7})D)?(?:T(?:(\d+)H)?(?:(\d+)M)?(?:(\d+(?:\.\d+)?)S)?)?$`)
 
 // addDuration takes an ISO 8601 duration. Its days have 24 hours, and the result is at most distantFuture.
 func addDuration(start time.Time, text string) (time.Time, error) {
-	groups := durationPattern.FindStringSubmatch(text)
-	if groups == nil || strings.Join(groups[1:], "") == "" {
+	parsed, err := duration.Parse(text)
+	// Parse also accepts a text without any part.
+	if err != nil || parsed.Negative || strings.Trim(text, "PT") == "" {
 		return start, fmt.Errorf("the duration %.40q is missing, negative or not in ISO 8601", text)
 	}
-	var numbers [7]float64
-	for index := range numbers {
-		numbers[index], _ = strconv.ParseFloat(groups[index+1], 64) // An absent part is 0.
-	}
-	seconds := numbers[4]*3600 + numbers[5]*60 + numbers[6]
-	end := start.UTC().AddDate(int(numbers[0]), int(numbers[1]), int(numbers[2]*7+numbers[3]))
-	if seconds > 5e9 || !end.Before(distantFuture) { // That many seconds would overflow a time.Duration.
+	months, monthFraction := math.Modf(12*parsed.Years + parsed.Months)
+	days, dayFraction := math.Modf(30*monthFraction + 7*parsed.Weeks + parsed.Days + (parsed.Hours+(parsed.Minutes+parsed.Seconds/60)/60)/24)
+	if months/12+days/365 > float64(distantFuture.Year()-start.Year()-1) {
 		return distantFuture, nil
 	}
-	return end.Add(time.Duration(seconds * float64(time.Second))), nil
+	return start.UTC().AddDate(0, int(months), int(days)).Add(time.Duration(dayFraction * float64(day)).Round(time.Microsecond)), nil
 }
 
-// parseStart returns defaultStart for an absent start, and for the year 1, which means "now" or "after the previous interval".
+// isDefaultDuration reports whether text is absent, or the specification's default of zero in any spelling.
+func isDefaultDuration(text string) bool {
+	end, err := addDuration(time.Time{}, text)
+	return text == "" || err == nil && end.IsZero()
+}
+
+// isRelativeStart reports whether text is in the year 1, which means "now" or "after the previous interval".
+func isRelativeStart(text string) bool {
+	return strings.HasPrefix(text, "0001-01-01")
+}
+
+// parseStart returns defaultStart for an absent start or a relative one.
 func parseStart(text string, defaultStart time.Time) (time.Time, error) {
-	if text == "" || strings.HasPrefix(text, "0001-01-01") {
+	if text == "" || isRelativeStart(text) {
 		return defaultStart, nil
 	}
 	start, err := time.Parse(time.RFC3339, text)
@@ -128,8 +152,12 @@ func (e *event) dateIntervals() ([]datedInterval, error) {
 	for index := 0; index < len(dated) && err == nil; index++ {
 		source := &e.Intervals[index]
 		dated[index] = datedInterval{interval: source, index: index}
+		length := source.IntervalPeriod.Duration
+		if isDefaultDuration(length) {
+			length = cmp.Or(e.IntervalPeriod.Duration, length)
+		}
 		if dated[index].start, err = parseStart(source.IntervalPeriod.Start, next); err == nil {
-			next, err = addDuration(dated[index].start, cmp.Or(source.IntervalPeriod.Duration, e.IntervalPeriod.Duration))
+			next, err = addDuration(dated[index].start, length)
 		}
 		if dated[index].end = next; dated[index].start.IsZero() {
 			err = errors.New("it has neither a start nor a createdDateTime")
@@ -150,18 +178,29 @@ func (e *event) listIntervals(window period) (listed []datedInterval, err error)
 		whole = whole.extend(dated.period)
 	}
 	end, cycle := whole.end, whole.end.Sub(whole.start)
-	if e.Duration != "" && e.Duration != "PT0S" { // That is the specification's default.
+	if !isDefaultDuration(e.Duration) {
 		if end, err = addDuration(whole.start, e.Duration); err != nil {
 			return nil, err
 		}
 	}
-	if cycle <= 0 {
+	firstCycle, isRepeated := 0, whole.end.Before(end)
+	switch {
+	case cycle <= 0 && isRelativeStart(e.IntervalPeriod.Start): // That cancels an event.
 		return nil, nil
+	case cycle <= 0:
+		return nil, errors.New("its intervals have no length")
+	case isRepeated && window.start.Sub(whole.start) > maxDuration:
+		return nil, fmt.Errorf("it repeats since the year %d", whole.start.Year())
+	case isRepeated:
+		firstCycle = int(max(window.start.Sub(whole.start)/cycle, 0))
 	}
-	firstCycle := int(max(window.start.Sub(whole.start)/cycle, 0))
 	for number := firstCycle; ; number++ {
 		shift := time.Duration(number) * cycle
-		if start := whole.start.Add(shift); !start.Before(end) || number > 0 && (!whole.end.Before(end) || !start.Before(window.end)) {
+		start := whole.start.Add(shift)
+		if hasEnded := !start.Before(end) || number > 0 && !isRepeated; hasEnded || number > 0 && !start.Before(window.end) {
+			if len(listed) > 0 {
+				listed[len(listed)-1].isLast = hasEnded
+			}
 			return listed, nil
 		}
 		if (number-firstCycle+1)*len(first) > maxIntervalCount {
@@ -169,7 +208,7 @@ func (e *event) listIntervals(window period) (listed []datedInterval, err error)
 		}
 		for _, dated := range first {
 			dated.start, dated.end, dated.index = dated.start.Add(shift), dated.end.Add(shift), dated.index+number*len(first)
-			if dated.end.After(end) {
+			if dated.uncutEnd = dated.end; dated.end.After(end) {
 				dated.end = end
 			}
 			if dated.end.After(dated.start) && dated.end.After(window.start) {

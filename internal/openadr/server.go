@@ -2,6 +2,7 @@ package openadr
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,31 +14,36 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/oauth2"
 	"golang.org/x/oauth2/clientcredentials"
+
+	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
 const (
 	requestTimeout = 15 * time.Second
 	// pageSize is the specification's highest limit.
-	pageSize       = 50
-	maxPageCount   = 200
+	pageSize = 50
+	// maxListBytes bounds all pages of a list. It holds years of reports or of events.
+	maxListBytes   = 256 << 20
 	maxAnswerBytes = 16 << 20
 )
 
-// Server is a utility's server (VTN).
+// Server is a utility's server (VTN). It is safe for concurrent use.
 type Server struct {
 	URL, ClientID, ClientSecret string
 	// TokenURL is empty for the one that the server names.
 	TokenURL string
 
+	mutex sync.Mutex
 	token *oauth2.Token
 }
 
 // A redirect could take the secret or the token to another server.
-var httpClient = &http.Client{Timeout: requestTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+var httpClient = client.WithHealthChecks(&http.Client{Timeout: requestTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }})
 
 // CheckURL refuses a URL to which a secret would go unencrypted. The error names subject.
 func CheckURL(subject, text string) error {
@@ -48,31 +54,48 @@ func CheckURL(subject, text string) error {
 	return nil
 }
 
-// authenticate gets an access token, unless the last one is still valid.
-func (s *Server) authenticate(ctx context.Context) (err error) {
+// getToken gets a new access token, unless the last one is still valid.
+func (s *Server) getToken(ctx context.Context) (_ *oauth2.Token, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.token.Valid() {
-		return nil
+		return s.token, nil
 	}
-	s.token = nil
 	info := struct {
 		TokenURL string `json:"tokenURL"`
 	}{s.TokenURL}
 	if info.TokenURL == "" {
-		if err := s.sendRequest(ctx, http.MethodGet, "/auth/server", nil, &info); err != nil {
-			return err
+		if err := s.sendWithToken(ctx, nil, http.MethodGet, "/auth/server", nil, &info); err != nil {
+			return nil, err
 		}
 	}
 	if err := CheckURL("the token URL", info.TokenURL); err != nil {
-		return err
+		return nil, err
 	}
 	config := clientcredentials.Config{ClientID: s.ClientID, ClientSecret: s.ClientSecret, TokenURL: info.TokenURL, AuthStyle: oauth2.AuthStyleInParams}
 	if s.token, err = config.Token(context.WithValue(ctx, oauth2.HTTPClient, httpClient)); err != nil {
-		return fmt.Errorf("get an access token: %.300s", err.Error())
+		return nil, fmt.Errorf("get an access token: %.300s", err.Error())
 	}
-	return nil
+	return s.token, nil
 }
 
 func (s *Server) sendRequest(ctx context.Context, method, path string, body []byte, result any) error {
+	token, err := s.getToken(ctx)
+	if err != nil {
+		return err
+	}
+	return s.sendWithToken(ctx, token, method, path, body, result)
+}
+
+func (s *Server) discardToken(token *oauth2.Token) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.token == token {
+		s.token = nil
+	}
+}
+
+func (s *Server) sendWithToken(ctx context.Context, token *oauth2.Token, method, path string, body []byte, result any) error {
 	request, err := http.NewRequestWithContext(ctx, method, strings.TrimRight(s.URL, "/")+path, bytes.NewReader(body))
 	if err != nil {
 		return err
@@ -80,8 +103,8 @@ func (s *Server) sendRequest(ctx context.Context, method, path string, body []by
 	if request.Header.Set("Accept", "application/json"); body != nil {
 		request.Header.Set("Content-Type", "application/json")
 	}
-	if s.token != nil {
-		s.token.SetAuthHeader(request)
+	if token != nil {
+		token.SetAuthHeader(request)
 	}
 	response, err := httpClient.Do(request)
 	if err != nil {
@@ -89,8 +112,8 @@ func (s *Server) sendRequest(ctx context.Context, method, path string, body []by
 	}
 	defer response.Body.Close()
 	content, err := io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes))
-	if response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusForbidden {
-		s.token = nil
+	if token != nil && (response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusForbidden) {
+		s.discardToken(token)
 	}
 	switch {
 	case response.StatusCode/100 != 2:
@@ -108,7 +131,7 @@ func (s *Server) sendRequest(ctx context.Context, method, path string, body []by
 func (s *Server) listObjects(ctx context.Context, path string, query url.Values, objects map[string]json.RawMessage) error {
 	listed := map[string]json.RawMessage{}
 	query.Set("limit", strconv.Itoa(pageSize))
-	for skippedCount, pageCount := 0, 0; pageCount < maxPageCount; pageCount++ {
+	for skippedCount, sizeBytes := 0, 0; sizeBytes < maxListBytes; {
 		var page []json.RawMessage
 		query.Set("skip", strconv.Itoa(skippedCount))
 		if err := s.sendRequest(ctx, http.MethodGet, path+"?"+query.Encode(), nil, &page); err != nil {
@@ -120,10 +143,8 @@ func (s *Server) listObjects(ctx context.Context, path string, query url.Values,
 		previousCount := len(listed)
 		for _, content := range page {
 			var object struct{ ID string }
-			if err := json.Unmarshal(content, &object); err != nil || object.ID == "" {
-				return fmt.Errorf("GET %s: an object has no id", path)
-			}
-			listed[object.ID] = content
+			_ = json.Unmarshal(content, &object) // An object without an id has its content as its key.
+			listed[cmp.Or(object.ID, string(content))], sizeBytes = content, sizeBytes+len(content)
 		}
 		// A server may have shorter pages than the limit, so only one without news is the last.
 		if skippedCount += len(page); len(listed) == previousCount {
@@ -131,7 +152,7 @@ func (s *Server) listObjects(ctx context.Context, path string, query url.Values,
 			return nil
 		}
 	}
-	return fmt.Errorf("GET %s: there are more than %d pages", path, maxPageCount)
+	return fmt.Errorf("GET %s: the list has more than %d MiB", path, maxListBytes>>20)
 }
 
 // listTargetedObjects also asks for targets, because a server shows a targeted object only to a request that names it.

@@ -32,7 +32,7 @@ type segment struct {
 	priority int
 }
 
-// listSegments returns those of one event, which may overlap.
+// listSegments returns those of one event, which may overlap. Beside an error, it returns those that it has understood.
 func (e *event) listSegments(payloadType string, intervals []datedInterval, programDescriptors []payloadDescriptor) (segments []segment, err error) {
 	var descriptor payloadDescriptor
 	descriptors := slices.Concat(e.PayloadDescriptors, programDescriptors)
@@ -44,26 +44,29 @@ func (e *event) listSegments(payloadType string, intervals []datedInterval, prog
 			if p.Type != payloadType {
 				continue
 			}
-			if len(p.Values) == 0 || len(p.Values) > 1 && dated.end.Equal(distantFuture) {
-				return nil, fmt.Errorf("%s of interval %d has %d values", payloadType, dated.ID, len(p.Values))
+			if len(p.Values) == 0 || len(p.Values) > 1 && dated.uncutEnd.Equal(distantFuture) {
+				err = cmp.Or(err, fmt.Errorf("%s of interval %d has %d values", payloadType, dated.ID, len(p.Values)))
+				continue
 			}
-			step := dated.end.Sub(dated.start) / time.Duration(len(p.Values))
+			step := dated.uncutEnd.Sub(dated.start) / time.Duration(len(p.Values))
 			for index, raw := range p.Values {
 				added := segment{period: dated.period, currency: strings.ToUpper(descriptor.Currency), eventID: e.ID, priority: *cmp.Or(e.Priority, new(math.MaxInt))}
-				if added.start = dated.start.Add(time.Duration(index) * step); index+1 < len(p.Values) {
+				if added.start = dated.start.Add(time.Duration(index) * step); index+1 < len(p.Values) && added.start.Add(step).Before(dated.end) {
 					added.end = added.start.Add(step)
 				}
-				if added.value, err = convertValue(payloadType, raw, descriptor); err != nil {
-					return nil, fmt.Errorf("%s of interval %d: %w", payloadType, dated.ID, err)
+				var valueErr error
+				if added.value, valueErr = convertValue(payloadType, raw, descriptor); valueErr != nil {
+					err = cmp.Or(err, fmt.Errorf("%s of interval %d: %w", payloadType, dated.ID, valueErr))
+				} else if added.start.Before(added.end) {
+					segments = append(segments, added)
 				}
-				segments = append(segments, added)
 			}
 		}
 	}
 	if len(segments) > maxIntervalCount {
 		return nil, fmt.Errorf("it has more than %d values of %s", maxIntervalCount, payloadType)
 	}
-	return segments, nil
+	return segments, err
 }
 
 func convertValue(payloadType string, raw any, descriptor payloadDescriptor) (float64, error) {

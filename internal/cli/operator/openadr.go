@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log"
 	"os"
 	"regexp"
 	"strconv"
@@ -12,7 +13,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/openadr"
 )
 
@@ -64,17 +64,9 @@ NAME identifies this client's rules and reports, so give each client its own. A 
 			return &exitError{code: ExitUsage, cause: err}
 		}
 		follower.Server.ClientSecret = secret
-		follower.LogChange = func(text string) { command.PrintErrln(time.Now().Format(time.RFC3339), EscapeText(text)) }
-		for previousState := ""; ctx.Err() == nil; _ = wait.Sleep(ctx, pollInterval) {
-			state := "The program is followed."
-			if err := follower.Poll(ctx, time.Now()); err != nil {
-				state = "Warning: " + strings.ReplaceAll(err.Error(), "\n", "; ")
-			}
-			if state != previousState && ctx.Err() == nil {
-				previousState = state
-				follower.LogChange(state)
-			}
-		}
+		logger := log.New(command.ErrOrStderr(), "", 0)
+		follower.LogChange = func(text string) { logger.Println(time.Now().Format(time.RFC3339), EscapeText(text)) }
+		follower.Run(ctx, pollInterval)
 		return nil
 	})
 }

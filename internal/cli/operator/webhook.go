@@ -43,7 +43,7 @@ func newWebhook(address string, warn func(error)) (*webhook, error) {
 	}
 	// net/http would follow a redirect with a GET, whose 200 would pass for a delivery.
 	refuseRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	return &webhook{address, os.Getenv(webhookSecretVariable), http.Client{Timeout: webhookTimeout, CheckRedirect: refuseRedirect}, warn}, nil
+	return &webhook{address, os.Getenv(webhookSecretVariable), *client.WithHealthChecks(&http.Client{Timeout: webhookTimeout, CheckRedirect: refuseRedirect}), warn}, nil
 }
 
 // postEvent retries until the event is accepted or ctx ends, so that none is skipped.

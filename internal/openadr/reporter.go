@@ -1,0 +1,180 @@
+package openadr
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+// reporter is the state of the goroutine that sends the reports.
+type reporter struct {
+	// sent has the server's copies by event id and name, for the events with a due report. An absent event's must be listed again.
+	sent map[string]map[string]*report
+	// incompleteAt has the last time at which a depot was seen with a charger that could not upload its energy.
+	incompleteAt map[string]time.Time
+	depotIDs     []string
+}
+
+// dueReport is one report that an event requests.
+type dueReport struct {
+	descriptor *reportDescriptor
+	intervals  []datedInterval
+	name       string
+}
+
+// pollReports sends the reports that are due, and corrects those that were incomplete.
+func (c *Client) pollReports(ctx context.Context) error {
+	s, err := c.fetchSchedule(ctx, url.Values{})
+	if err != nil {
+		return fmt.Errorf("no report is sent, because the program cannot be read: %w", err)
+	}
+	s.events = slices.DeleteFunc(s.events, func(e datedEvent) bool { return e.ReportDescriptors == nil })
+	if len(s.events) == 0 {
+		return nil
+	}
+	if err := c.observeDepots(ctx); err != nil {
+		return fmt.Errorf("no report is sent, because the depots cannot be listed: %w", err)
+	}
+	var errs []error
+	known := c.reporter.sent
+	c.reporter.sent = map[string]map[string]*report{}
+	for _, e := range s.events {
+		due, err := listEventReports(e.event, time.Now())
+		if len(due) > 0 {
+			err = errors.Join(err, c.sendEventReports(ctx, e.ID, due, known[e.ID]))
+		}
+		if err != nil {
+			errs = append(errs, fmt.Errorf("report for event %.128s: %w", e.ID, err))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func (c *Client) observeDepots(ctx context.Context) error {
+	depots, err := c.listDepots(ctx)
+	if err != nil {
+		return err
+	}
+	previous := c.reporter.incompleteAt
+	c.reporter.incompleteAt, c.reporter.depotIDs = map[string]time.Time{}, nil
+	for _, depot := range depots {
+		c.reporter.incompleteAt[depot.ID], c.reporter.depotIDs = previous[depot.ID], append(c.reporter.depotIDs, depot.ID)
+		if depot.Condition == client.ConditionNoOwner || depot.Condition == client.ConditionOffline || depot.ConnectedCount < depot.ChargerCount || depot.UnresponsiveCount > 0 {
+			c.reporter.incompleteAt[depot.ID] = time.Now()
+		}
+	}
+	return nil
+}
+
+// listEventReports returns the due reports of all valid descriptors, beside the errors of the others.
+func listEventReports(e *event, now time.Time) (due []dueReport, err error) {
+	var descriptors []json.RawMessage
+	errs := []error{json.Unmarshal(e.ReportDescriptors, &descriptors)}
+	for index, content := range descriptors {
+		var reports [][]datedInterval
+		descriptor := new(reportDescriptor)
+		if err = json.Unmarshal(content, descriptor); err == nil {
+			reports, err = descriptor.listDueReports(e, now)
+		}
+		if err != nil {
+			errs = append(errs, fmt.Errorf("%.40s: %w", descriptor.PayloadType, err))
+		}
+		for _, intervals := range reports {
+			name := fmt.Sprintf("%s-%d-%s", descriptor.PayloadType, index, intervals[len(intervals)-1].end.UTC().Format("20060102T150405Z"))
+			due = append(due, dueReport{descriptor, intervals, name})
+		}
+	}
+	return due, errors.Join(errs...)
+}
+
+// sendEventReports returns the first error. If known is nil it asks the server, which may have reports from before a restart or a lost answer.
+func (c *Client) sendEventReports(ctx context.Context, eventID string, due []dueReport, known map[string]*report) (err error) {
+	if known == nil {
+		if known, err = c.listSentReports(ctx, eventID); err != nil {
+			return err
+		}
+	}
+	sent, isOutcomeUnknown := map[string]*report{}, false
+	for _, next := range due {
+		previous := known[next.name]
+		if sent[next.name] = previous; previous != nil && !previous.isIncomplete() {
+			continue
+		}
+		built, reportErr := c.buildReport(ctx, eventID, next)
+		if reportErr == nil && (previous == nil || !reflect.DeepEqual(previous.listPayloads(), built.listPayloads())) {
+			reportErr = c.sendReport(ctx, built, previous)
+			sent[next.name], isOutcomeUnknown = built, isOutcomeUnknown || reportErr != nil || built.ID == ""
+		}
+		err = cmp.Or(err, reportErr)
+	}
+	if !isOutcomeUnknown {
+		c.reporter.sent[eventID] = sent
+	}
+	return err
+}
+
+func (c *Client) listSentReports(ctx context.Context, eventID string) (map[string]*report, error) {
+	objects, reports := map[string]json.RawMessage{}, map[string]*report{}
+	err := c.Server.listObjects(ctx, "/reports", url.Values{"eventID": {eventID}, "clientName": {c.Name}}, objects)
+	for _, content := range objects {
+		if listed := new(report); json.Unmarshal(content, listed) == nil && listed.EventID == eventID && listed.ClientName == c.Name {
+			reports[listed.Name] = listed
+		}
+	}
+	return reports, err
+}
+
+func (c *Client) buildReport(ctx context.Context, eventID string, due dueReport) (*report, error) {
+	whole, payloadType := due.intervals[0].period, due.descriptor.PayloadType
+	for _, dated := range due.intervals {
+		if !isQuarterStart(dated.start) || !isQuarterStart(dated.end) {
+			return nil, fmt.Errorf("interval %d does not start and end at a quarter of an hour, for which energy is recorded", dated.ID)
+		}
+		whole = whole.extend(dated.period)
+	}
+	kind := reportedUnits[payloadType]
+	built := &report{EventID: eventID, ClientName: c.Name, Name: due.name, PayloadDescriptors: []payloadDescriptor{{
+		ObjectType: "REPORT_PAYLOAD_DESCRIPTOR", PayloadType: payloadType, Units: kind.units, ReadingType: cmp.Or(due.descriptor.ReadingType, kind.readingTypes[0]),
+	}}}
+	var all depotEnergy
+	for _, depotID := range c.reporter.depotIDs {
+		energy, err := c.API.GetEnergy(ctx, depotID, client.Period{From: whole.start, Until: whole.end})
+		if err != nil {
+			return nil, err
+		}
+		// A charger that has returned gets reportDelay to upload its queue.
+		recorded := depotEnergy{energy.Intervals, time.Since(c.reporter.incompleteAt[depotID]) < reportDelay}
+		all = depotEnergy{append(all.intervals, recorded.intervals...), all.isIncomplete || recorded.isIncomplete}
+		built.Resources = append(built.Resources, buildResourceReport(depotID, payloadType, due.intervals, recorded))
+	}
+	if due.descriptor.Aggregate {
+		built.Resources = []resourceReport{buildResourceReport("AGGREGATED_REPORT", payloadType, due.intervals, all)}
+	}
+	return built, nil
+}
+
+// sendReport replaces previous unless that is nil, and sets the ID of sent.
+func (c *Client) sendReport(ctx context.Context, sent, previous *report) error {
+	method, path, verb := http.MethodPost, "/reports", "Sent"
+	if previous != nil {
+		method, path, verb = http.MethodPut, "/reports/"+url.PathEscape(previous.ID), "Corrected"
+	}
+	var answer struct{ ID string }
+	content, err := json.Marshal(sent)
+	if err == nil {
+		err = c.Server.sendRequest(ctx, method, path, content, &answer)
+	}
+	if sent.ID = answer.ID; err == nil {
+		c.LogChange(fmt.Sprintf("%s the report %s for event %s.", verb, sent.Name, sent.EventID))
+	}
+	return err
+}
