@@ -264,6 +264,7 @@ func (m *OcppSessionRecord) CloneVT() *OcppSessionRecord {
 	r.IsInterrupted = m.IsInterrupted
 	r.LocalTransactionId = m.LocalTransactionId
 	r.SharesMeter = m.SharesMeter
+	r.IsStartSampled = m.IsStartSampled
 	if rhs := m.EndedSessions; rhs != nil {
 		tmpContainer := make([]*Session, len(rhs))
 		for k, v := range rhs {
@@ -867,6 +868,9 @@ func (this *OcppSessionRecord) EqualVT(that *OcppSessionRecord) bool {
 		return false
 	}
 	if this.SharesMeter != that.SharesMeter {
+		return false
+	}
+	if this.IsStartSampled != that.IsStartSampled {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2017,6 +2021,16 @@ func (m *OcppSessionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsStartSampled {
+		i--
+		if m.IsStartSampled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.SharesMeter {
 		i--
 		if m.SharesMeter {
@@ -2840,6 +2854,9 @@ func (m *OcppSessionRecord) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.SharesMeter {
+		n += 2
+	}
+	if m.IsStartSampled {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5692,6 +5709,26 @@ func (m *OcppSessionRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SharesMeter = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStartSampled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStartSampled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
