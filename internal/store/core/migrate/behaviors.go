@@ -139,6 +139,8 @@ const (
 
 // The behaviours of the record store that end with v0.5.0. They apply by the format version of a record entry.
 const (
+	// NoMissingEnds takes each ended session for complete, even if its gateway has had no report of that end.
+	NoMissingEnds = Behavior(Version5)
 	// NoStoredRefusals keeps no refused transaction in a billing queue.
 	NoStoredRefusals = Behavior(Version5)
 	// NoUnansweredMessageIDs does not keep the id under which the CSMS may have a billing message, so an error changes it.
