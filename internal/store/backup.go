@@ -122,7 +122,9 @@ func (s *server) addRecordRange(ctx context.Context, batch *wire.LogBatch, after
 	logRange, isTruncated, endIndex := &wire.LogRange{AfterIndex: afterIndex}, false, uint64(0)
 	recordLog := s.records.GetReplica()
 	if recordLog != nil {
-		endIndex = recordLog.CaptureState(func() {}).Index
+		if isCurrent { // It waits for the applier, which may hang in any other replica.
+			endIndex = recordLog.CaptureState(func() {}).Index
+		}
 		if read, isReadTruncated := recordLog.ReadAppliedEntries(afterIndex, maxLogRangeBytes); read.AfterIndex >= afterIndex {
 			logRange, isTruncated = read, isReadTruncated
 		}

@@ -304,3 +304,48 @@ func TestNoCallPassesOverARecordStoreWithoutAMajority(t *testing.T) {
 	}
 	j.requireAllCallsToSucceed("the majority has returned")
 }
+
+func TestRemovalIsNotReportedBeforeTheRecordGroupHasFollowed(t *testing.T) {
+	j := newJointChecker(t)
+	added := j.addMember("store-4")
+	restoreSpace := added.setFreeBytes(stoppingFreeBytes)
+	j.waitForSuccess("the addition", func() error {
+		return j.api.AddMember(t.Context(), adminCaller, added.name, added.proxy.Addr().String())
+	})
+	j.startMember(added)
+	findListed := func(name string) *wire.Member {
+		var members []*wire.Member
+		j.waitForSuccess("the list of members", func() (err error) { members, err = j.api.ListMembers(t.Context()); return err })
+		if index := slices.IndexFunc(members, func(listed *wire.Member) bool { return listed.Name == name }); index >= 0 {
+			return members[index]
+		}
+		return nil
+	}
+	j.waitForSuccess("the addition to both groups", func() error {
+		if listed := findListed(added.name); !listed.GetVoter() || !store.IsRecordMember(j.members["store-1"].registry, added.name) {
+			return fmt.Errorf("member %v has no vote, or is not in the record group", listed)
+		}
+		return nil
+	})
+	// The control group now has a majority without store-1, but the record group waits for the new member's vote.
+	added.stop()
+	j.waitForSuccess("the removal from the control group", func() error {
+		err := j.api.RemoveMember(t.Context(), adminCaller, "store-1")
+		if require.Error(t, err); findListed("store-1").GetState() == "removed" {
+			return nil
+		}
+		return err
+	})
+	require.Error(t, j.api.RemoveMember(t.Context(), adminCaller, "store-1"))
+
+	restoreSpace()
+	j.startMember(added)
+	j.waitForSuccess("the end of the removal", func() error {
+		if listed := findListed("store-1"); listed != nil {
+			return fmt.Errorf("member %v is still listed", listed)
+		}
+		return nil
+	})
+	j.members["store-1"].stop()
+	j.waitForSuccess("a billing message", j.appendBill)
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -76,4 +77,9 @@ func GetRecordStatus(registry *prometheus.Registry) *wire.RecordMemberStatus {
 func HandOverRecords(ctx context.Context, registry *prometheus.Registry) {
 	s := findServer(registry)
 	_ = s.records.GetReplica().RemoveMember(ctx, s.node.Name)
+}
+
+// IsRecordMember reports whether the member with this registry knows name as one of the record group.
+func IsRecordMember(registry *prometheus.Registry, name string) bool {
+	return slices.ContainsFunc(findServer(registry).records.GetReplica().GetStatus().Members, func(member replica.MemberStatus) bool { return member.Name == name })
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
@@ -18,13 +19,27 @@ const maxSingleWriteExcessBytes = facts.HeadroomBytes / 4
 // boundFactQueues holds routine writes back while the record store works off a backlog, and drops facts while it is down.
 func (s *server) boundFactQueues(term *leaderTerm) {
 	var supervisor facts.Supervisor
+	// Another goroutine reads the positions, so that a hung disk of the record store counts as a stall.
+	var stored atomic.Pointer[[]*wire.FactPosition]
+	stored.Store(new([]*wire.FactPosition))
+	requests := make(chan *facts.Pending, 1)
+	defer close(requests)
+	s.goroutines.Go(func() {
+		for pending := range requests {
+			stored.Store(new(s.listStoredPositions(pending)))
+		}
+	})
 	for start, interval := time.Now(), factTransferInterval; wait.Sleep(term.ctx, interval) == nil; {
 		if migrate.FactsDroppedAtOnce.AppliesTo(readState(s.machine, (*state.State).GetClusterVersion)) {
 			start = time.Now()
 			continue
 		}
 		pending := readState(s.machine, (*state.State).CopyPendingFacts)
-		decision := supervisor.Decide(pending, s.listStoredPositions(pending), term.log.LacksSpace(), time.Since(start))
+		select {
+		case requests <- pending:
+		default:
+		}
+		decision := supervisor.Decide(pending, *stored.Load(), term.log.LacksSpace(), time.Since(start))
 		term.proposer.holdLanes(selectHeldLanes(decision.ExcessBytes))
 		// One entry may not drop all, so the next decision follows at once.
 		if interval = factTransferInterval; len(decision.Dropped) > 0 && term.commitEntry(term.ctx, &wire.Entry{DroppedFacts: decision.Dropped}) == nil {
