@@ -11,9 +11,10 @@ import (
 
 // recordGeneration has the copies of one record group.
 type recordGeneration struct {
-	// state is the latest control state that names group.
-	state *state.State
-	group *wire.RecordGroup
+	// state is the latest control state that names group, or nil if only its records.Provenance is left.
+	state           *state.State
+	group           *wire.RecordGroup
+	startUnixMicros int64
 	// sources has the best copy first.
 	sources  []*recordSource
 	replicas []*records.Stopped
@@ -74,7 +75,7 @@ func (g *recordGeneration) dropCorruptSources() (hasSource bool) {
 // judgeBestSource judges it against the group's own entries. betterMember is as in an OverridePlan.
 func (g *recordGeneration) judgeBestSource() (verdict Verdict, betterMember string) {
 	source := g.sources[0]
-	verdict.SourceTime = getLaterTime(source.completeTime, time.UnixMicro(g.state.GetGenerationUnixMicros()).UTC())
+	verdict.SourceTime = getLaterTime(source.completeTime, time.UnixMicro(g.startUnixMicros).UTC())
 	var logs []*oldLog
 	var sourceLog *oldLog
 	for _, stopped := range g.replicas {
@@ -96,4 +97,9 @@ func (g *recordGeneration) judgeBestSource() (verdict Verdict, betterMember stri
 		return verdict, ""
 	}
 	return verdict, compared.BetterMember
+}
+
+// continues reports whether the control states show that g has followed all of earlier.
+func (g *recordGeneration) continues(earlier *recordGeneration) bool {
+	return g.state != nil && earlier.state != nil && g.state.Continues(earlier.state)
 }

@@ -145,14 +145,14 @@ func sortRecordSources(sources []*recordSource) {
 	slices.SortStableFunc(sources, func(a, b *recordSource) int { return slices.Compare(getRank(b), getRank(a)) })
 }
 
-func (s *recordSource) importGroup(clusterID string, members []records.Member) (*wire.RecordGroup, error) {
+func (s *recordSource) importGroup(clusterID string, members []records.Member, provenance records.Provenance) (*wire.RecordGroup, error) {
 	export, exportWriter := io.Pipe()
 	isExported := make(chan struct{})
 	go func() {
 		defer close(isExported)
 		exportWriter.CloseWithError(s.export(exportWriter))
 	}()
-	group, err := records.Import(clusterID, members, export, func(yield func([]byte, error) bool) {
+	group, err := records.Import(clusterID, members, provenance, export, func(yield func([]byte, error) bool) {
 		for _, entries := range s.entries {
 			for data, err := range entries {
 				if !yield(data, err) {

@@ -315,15 +315,23 @@ func TestOverrideDatesTheLossByAStaleReplicaOfTheRecords(t *testing.T) {
 	}
 }
 
-func TestOverrideOfAnArchivedLogNamesTheLaterRecords(t *testing.T) {
+func TestUndoOfARecoveryKeepsItsRecordsOrNamesThem(t *testing.T) {
 	m := newRecoveryModel(t, 1, 0)
 	undone, _ := m.recoverCluster(m.stopAllMembers(), "", false)
-	directory := m.stopAllMembers()[0].DataDirectory
+	m.writeBothGroups()
+	targets := m.stopAllMembers()
+	directory := targets[0].DataDirectory
 	require.NoError(t, os.RemoveAll(filepath.Join(directory, "raft")))
 	require.NoError(t, os.Rename(undone.ArchiveDirectories[0], filepath.Join(directory, "raft")))
-
-	plan, err := store.PlanOverride([]string{directory})
-
+	// A recovery of v0.5.0 has no provenance.
+	released := t.TempDir()
+	require.NoError(t, os.CopyFS(released, os.DirFS(directory)))
+	require.NoError(t, os.Remove(filepath.Join(released, "records", undone.ClusterID+"-0", "provenance.json")))
+	plan, err := store.PlanOverride([]string{released})
 	require.NoError(t, err)
 	require.Contains(t, fmt.Sprint(plan.RecordWarnings), undone.ClusterID)
+
+	_, lostIDs := m.recoverCluster(targets, "", false)
+
+	require.Equal(t, []string{"rule-1"}, lostIDs)
 }

@@ -93,10 +93,27 @@ func (p *recordPlan) listGenerations() (generations []*recordGeneration) {
 	slices.SortStableFunc(states, func(a, b *state.State) int { return cmp.Compare(b.GetRevision(), a.GetRevision()) })
 	for _, named := range states {
 		if findGeneration(generations, named.GetRecordGroup().Id) == nil {
-			generations = append(generations, &recordGeneration{state: named, group: named.GetRecordGroup()})
+			generations = append(generations, &recordGeneration{state: named, group: named.GetRecordGroup(), startUnixMicros: named.GetGenerationUnixMicros()})
 		}
 	}
-	return generations
+	return slices.Concat(p.listUnnamedGenerations(generations), generations)
+}
+
+// listUnnamedGenerations returns the imports of this cluster that are later than all of named, the latest first. The undo of a recovery leaves one.
+func (p *recordPlan) listUnnamedGenerations(named []*recordGeneration) (unnamed []*recordGeneration) {
+	for directory := range p.directoryStates {
+		groupIDs, _ := records.ListGroupIDs(directory) // warnOfUnknownGroups reports what is unreadable.
+		for _, groupID := range groupIDs {
+			provenance, err := records.ReadProvenance(directory, groupID)
+			isLater := err == nil && provenance.OriginUnixMicros == p.recovered.GetOriginUnixMicros() && (len(named) == 0 || provenance.ImportUnixMicros > named[0].startUnixMicros)
+			if isLater && findGeneration(slices.Concat(named, unnamed), groupID) == nil {
+				group := &wire.RecordGroup{Id: groupID, LossStartUnixMicros: provenance.LossStartUnixMicros}
+				unnamed = append(unnamed, &recordGeneration{group: group, startUnixMicros: provenance.ImportUnixMicros})
+			}
+		}
+	}
+	slices.SortFunc(unnamed, func(a, b *recordGeneration) int { return cmp.Compare(b.startUnixMicros, a.startUnixMicros) })
+	return unnamed
 }
 
 func findGeneration(generations []*recordGeneration, groupID string) *recordGeneration {
@@ -118,7 +135,7 @@ func (p *recordPlan) choose() error {
 	for index, generation := range generations {
 		switch {
 		case p.chosen != nil:
-			if len(generation.sources) > 0 && p.chosen.group.LossStartUnixMicros != 0 && !p.chosen.state.Continues(generation.state) {
+			if len(generation.sources) > 0 && p.chosen.group.LossStartUnixMicros != 0 && !p.chosen.continues(generation) {
 				p.lacksEarlierRecords = true
 				p.addWarning("the records of %s are not imported, although the later restore whose records are kept may have lost some of them", generation.sources[0].description)
 			}
@@ -136,8 +153,15 @@ func (p *recordPlan) choose() error {
 
 // isAbandoned reports whether generation is of a recovery that nobody has used, and the members of an earlier one are at hand.
 func (p *recordPlan) isAbandoned(generation *recordGeneration, earlier []*recordGeneration) bool {
-	return generation.state.IsUnusedRecovery() && generation.group.Id != p.recovered.GetRecordGroup().GetId() &&
-		slices.ContainsFunc(earlier, func(other *recordGeneration) bool { return len(other.sources) > 0 && other.sources[0].log != nil })
+	return slices.ContainsFunc(earlier, func(other *recordGeneration) bool {
+		switch {
+		case len(other.sources) == 0 || other.sources[0].log == nil:
+			return false
+		case generation.state == nil:
+			return len(generation.sources) > 0 && !generation.sources[0].completeTime.After(other.sources[0].completeTime)
+		}
+		return generation.state.IsUnusedRecovery() && generation.group.Id != p.recovered.GetRecordGroup().GetId()
+	})
 }
 
 func (p *recordPlan) warnOfUnknownGroups(generations []*recordGeneration, directories []string) {
@@ -178,7 +202,7 @@ func (p *recordPlan) judge() (Verdict, []string) {
 	if p.lacksLaterGeneration {
 		verdict = Verdict{SourceTime: verdict.SourceTime}
 	}
-	if p.chosen.state.IsUnconfirmed() || p.lacksEarlierRecords {
+	if p.chosen.state == nil || p.chosen.state.IsUnconfirmed() || p.lacksEarlierRecords {
 		verdict = verdict.addEarlierLoss(p.chosen.group.LossStartUnixMicros)
 	}
 	return verdict, warnings
@@ -194,29 +218,31 @@ func (p *recordPlan) getFormatVersion() uint32 {
 
 // importRecords creates the record group of the new cluster, and returns nil if the old one had none.
 // If a copy has an entry that cannot be applied, it chooses the next one, which changes the result of judge.
-func (p *recordPlan) importRecords(clusterID string, members []records.Member) (group *wire.RecordGroup, err error) {
+func (p *recordPlan) importRecords(clusterID string, members []records.Member) (*wire.RecordGroup, error) {
 	switch {
 	case !p.hasRecordStore:
 		return nil, nil
 	case p.chosen == nil: // Unlike a group that a leader creates, it reuses no sequence.
-		group, err = newEmptyRecordSource().importGroup(clusterID, members)
+		return newEmptyRecordSource().importGroup(clusterID, members, p.buildProvenance())
 	}
-	for p.chosen != nil {
+	for {
 		source := p.chosen.sources[0]
-		if group, err = source.importGroup(clusterID, members); err == nil {
-			break
+		group, err := source.importGroup(clusterID, members, p.buildProvenance())
+		if err == nil {
+			return group, nil
 		}
 		err = fmt.Errorf("import the records of %s: %w", source.description, err)
 		if p.chosen.sources = p.chosen.sources[1:]; !p.chosen.dropCorruptSources() {
-			break
+			return nil, err
 		}
 		p.addWarning("%v", err)
 	}
-	if err != nil {
-		return nil, err
-	}
+}
+
+func (p *recordPlan) buildProvenance() records.Provenance {
+	provenance := records.Provenance{OriginUnixMicros: p.recovered.GetOriginUnixMicros(), ImportUnixMicros: time.Now().UnixMicro()}
 	if verdict, _ := p.judge(); !verdict.IsProvenComplete {
-		group.LossStartUnixMicros = max(verdict.SourceTime.UnixMicro(), 1)
+		provenance.LossStartUnixMicros = max(verdict.SourceTime.UnixMicro(), 1)
 	}
-	return group, nil
+	return provenance
 }

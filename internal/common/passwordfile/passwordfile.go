@@ -4,6 +4,7 @@ package passwordfile
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/hex"
@@ -14,11 +15,16 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 )
 
 // passwordBytes gives 40 hexadecimal digits, the most that both OCPP versions store.
 const passwordBytes = 20
+
+// readTimeout is how long a caller waits for the file, before it goes on with the previous content.
+const readTimeout = time.Second
 
 // File is a password file that is read again when it has changed. It is safe for concurrent use.
 type File struct {
@@ -26,8 +32,13 @@ type File struct {
 	// isPlain is set if the secrets are passwords, which may have spaces, and not their hashes.
 	isPlain bool
 
+	// readPermit is full during a read of the file, and readStartTime is then its start.
+	readPermit    chan struct{}
+	readStartTime atomic.Pointer[time.Time]
+
+	// mutex is never held during I/O, because a gateway's event loop takes it.
 	mutex sync.Mutex
-	// version is that of the latest content read, and parseErr why that content is invalid.
+	// version is that of the latest content read, and parseErr why that content is invalid. A change needs readPermit too.
 	version  fileVersion
 	parseErr error
 	secrets  map[string][]string
@@ -55,33 +66,33 @@ type removalWatch struct {
 
 // Open reads the file of password hashes at path.
 func Open(path string) (*File, error) {
-	file := &File{path: path, watches: map[*removalWatch]struct{}{}}
+	file := &File{path: path, readPermit: make(chan struct{}, 1), watches: map[*removalWatch]struct{}{}}
 	return file, file.readIfChanged()
 }
 
 // OpenPlain reads the file of passwords at path. A password is the rest of its line.
 func OpenPlain(path string) (*File, error) {
-	file := &File{path: path, isPlain: true}
+	file := &File{path: path, isPlain: true, readPermit: make(chan struct{}, 1)}
 	return file, file.readIfChanged()
 }
 
 // ListSecrets returns the secrets of a charger in the order of the file. While the
 // file cannot be read or is invalid, it returns those of the last valid one, and the error.
 func (f *File) ListSecrets(chargerID string) ([]string, error) {
+	err := f.readWithTimeout()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	err := f.readIfChanged()
 	return f.secrets[chargerID], err
 }
 
 // Reload is called periodically, and returns the error of ListSecrets. It notifies of removed
 // passwords once the file is unchanged since the previous call, because a copy first empties it.
 func (f *File) Reload() (isChanged bool, err error) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if err := f.readIfChanged(); err != nil {
+	if err := f.readWithTimeout(); err != nil {
 		return false, err
 	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	if f.version != f.polledVersion {
 		isChanged, f.polledVersion = f.polledVersion != fileVersion{}, f.version
 	} else if f.version != f.checkedVersion {
@@ -110,6 +121,33 @@ func (f *File) AfterRemoval(chargerID string, deviceID []byte, notify func()) (s
 	}
 }
 
+// readWithTimeout leaves a read that hangs to its goroutine, and fails at once until that has returned.
+func (f *File) readWithTimeout() error {
+	if f.path == "" {
+		return nil
+	}
+	timeout := time.After(time.Until(cmp.Or(f.readStartTime.Load(), new(time.Now())).Add(readTimeout)))
+	result := make(chan error, 1)
+	select {
+	case f.readPermit <- struct{}{}:
+		f.readStartTime.Store(new(time.Now()))
+		go func() {
+			err := f.readIfChanged()
+			f.readStartTime.Store(nil)
+			<-f.readPermit
+			result <- err
+		}()
+		select {
+		case err := <-result:
+			return err
+		case <-time.After(readTimeout):
+		}
+	case <-timeout:
+	}
+	return fmt.Errorf("a read of %s has not returned within %v", f.path, readTimeout)
+}
+
+// readIfChanged needs readPermit, once the file is shared.
 func (f *File) readIfChanged() error {
 	if f.path == "" {
 		return nil
@@ -128,6 +166,8 @@ func (f *File) readIfChanged() error {
 		return err
 	}
 	secrets, err := parseSecrets(f.path, content, f.isPlain)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	if f.version, f.parseErr = version, err; err == nil {
 		f.secrets = secrets
 	}
@@ -167,9 +207,9 @@ func splitLine(line string) (fields []string, secret string) {
 // Authenticate returns the SHA-256 of password, which identifies the device (O7), or nil
 // unless the file or the cluster has it for the charger. The error is that of ListSecrets.
 func (f *File) Authenticate(chargerID, password string) (deviceID []byte, err error) {
+	err = f.readWithTimeout()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	err = f.readIfChanged()
 	// OCPP 1.6 chargers differ in whether they send their key as digits or as bytes.
 	for _, spelling := range []string{password, hex.EncodeToString([]byte(password))} {
 		hash := sha256.Sum256([]byte(spelling))

@@ -141,3 +141,26 @@ func TestFileThatEndsWithinAHashIsInvalid(t *testing.T) {
 	require.ErrorContains(t, err, "line 1: ends within a hash")
 	require.Len(t, secrets, 1)
 }
+
+func TestHungFileBlocksNoCallerAndKeepsItsContent(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "passwords")
+	password, err := AddPassword(path, "a")
+	require.NoError(t, err)
+	file, err := Open(path)
+	require.NoError(t, err)
+	// A read of a named pipe hangs for as long as this end is open.
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, syscall.Mkfifo(path, 0o600))
+	pipe, err := os.OpenFile(path, os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer pipe.Close()
+
+	_, err = file.Reload()
+
+	require.ErrorContains(t, err, "has not returned")
+	deviceID, err := file.Authenticate("a", password)
+	require.ErrorContains(t, err, "has not returned")
+	require.NotNil(t, deviceID)
+	file.AfterRemoval("a", deviceID, func() {})()
+	file.SetStored(nil)
+}

@@ -88,6 +88,7 @@ func (g *group) run(onOpen func()) {
 	onOpen()
 	g.goroutines.Go(g.followMembership)
 	g.goroutines.Go(g.scrubPeriodically)
+	g.goroutines.Go(g.purgePeriodically)
 	g.fail(g.replica.Run(g.ctx))
 	g.goroutines.Wait()
 }

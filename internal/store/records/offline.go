@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -37,14 +36,14 @@ func newOfflineEngine() (engineConfig, <-chan error) {
 }
 
 // importDatabase abandons its work after a background failure, such as a full disk.
-func importDatabase(groupPath, groupID string, export io.Reader, entries iter.Seq2[[]byte, error]) (*wire.RecordPosition, error) {
+func importDatabase(groupPath, groupID string, unixMicros int64, export io.Reader, entries iter.Seq2[[]byte, error]) (*wire.RecordPosition, error) {
 	engine, failures := newOfflineEngine()
 	var position *wire.RecordPosition
 	result := make(chan error, 1)
 	go func() {
 		var err error
 		position, err = stageDatabase(engine, groupPath, func(staged *database) (*wire.RecordPosition, error) {
-			return staged.loadBackup(groupID, export, entries)
+			return staged.loadBackup(groupID, unixMicros, export, entries)
 		})
 		if err == nil {
 			_, err = installDatabase(engine, groupPath, position)
@@ -62,7 +61,7 @@ func importDatabase(groupPath, groupID string, export io.Reader, entries iter.Se
 // Import creates the record group of the new cluster clusterID from an export, and from the entries that follow
 // it, which may be nil and may overlap with it. It holds all pending billing messages. The group has its own
 // directories, and has no effect until the result is given to state.State.SetRecordGroup.
-func Import(clusterID string, members []Member, export io.Reader, entries iter.Seq2[[]byte, error]) (_ *wire.RecordGroup, err error) {
+func Import(clusterID string, members []Member, provenance Provenance, export io.Reader, entries iter.Seq2[[]byte, error]) (_ *wire.RecordGroup, err error) {
 	groupID, addresses := buildGroupID(clusterID, 0), map[string]string{}
 	defer func() {
 		if err != nil {
@@ -78,7 +77,7 @@ func Import(clusterID string, members []Member, export io.Reader, entries iter.S
 		}
 	}
 	firstPath := buildGroupPath(members[0].DataDirectory, groupID)
-	position, err := importDatabase(firstPath, groupID, export, entries)
+	position, err := importDatabase(firstPath, groupID, provenance.ImportUnixMicros, export, entries)
 	if err != nil {
 		return nil, err
 	}
@@ -88,13 +87,16 @@ func Import(clusterID string, members []Member, export io.Reader, entries iter.S
 			err = copyDatabaseFiles(buildDatabasePath(firstPath, position.EntryCount), buildDatabasePath(groupPath, position.EntryCount))
 		}
 		if err == nil {
+			err = writeProvenance(groupPath, provenance)
+		}
+		if err == nil {
 			err = replica.Bootstrap(groupPath, member.Name, groupID, addresses, func(output io.Writer) error { return writeSnapshot(output, position) })
 		}
 		if err := cmp.Or(err, pebbleguard.SyncDirectory(vfs.Default, member.DataDirectory)); err != nil {
 			return nil, fmt.Errorf("create the record store in %s: %w", groupPath, err)
 		}
 	}
-	return &wire.RecordGroup{Id: groupID, IsEstablished: true}, nil
+	return &wire.RecordGroup{Id: groupID, IsEstablished: true, LossStartUnixMicros: provenance.LossStartUnixMicros}, nil
 }
 
 // DeleteImport deletes what Import has created for a cluster that will not be used.
@@ -105,7 +107,7 @@ func DeleteImport(clusterID string, members []Member) (err error) {
 	return err
 }
 
-func (d *database) loadBackup(groupID string, export io.Reader, entries iter.Seq2[[]byte, error]) (*wire.RecordPosition, error) {
+func (d *database) loadBackup(groupID string, unixMicros int64, export io.Reader, entries iter.Seq2[[]byte, error]) (*wire.RecordPosition, error) {
 	position, err := d.loadExport(export)
 	if err != nil {
 		return nil, err
@@ -124,7 +126,7 @@ func (d *database) loadBackup(groupID string, export io.Reader, entries iter.Seq
 	}
 	// An entry count of 0 would pass for the empty database of a member that joins later.
 	position = &wire.RecordPosition{GroupId: groupID, EntryCount: position.EntryCount + 1, FormatVersion: position.FormatVersion}
-	return position, d.writeBatch(position, func(store kv.Writer) error { return outbox.HoldMessages(store, time.Now().UnixMicro()) })
+	return position, d.writeBatch(position, func(store kv.Writer) error { return outbox.HoldMessages(store, unixMicros) })
 }
 
 func copyDatabaseFiles(sourcePath, targetPath string) error {

@@ -29,7 +29,7 @@ func restoreCluster(t *testing.T, export io.Reader, entries iter.Seq2[[]byte, er
 	c := newStoppedCluster(t, 3)
 	c.clusterID = "restored"
 	var err error
-	c.group, err = Import(c.clusterID, c.listMembers()[:2], export, entries)
+	c.group, err = Import(c.clusterID, c.listMembers()[:2], Provenance{}, export, entries)
 	require.NoError(t, err)
 	c.startAll()
 	return c
@@ -88,7 +88,7 @@ func TestImportAppliesOverlappingEntriesAndRefusesAGap(t *testing.T) {
 	require.NoError(t, source.exportWithEntries(&export))
 	members := []Member{{Name: "store-1", Address: "127.0.0.1:1", DataDirectory: filepath.Join(t.TempDir(), "new")}}
 	importFrom := func(firstIndex int) (*wire.RecordGroup, error) {
-		return Import("restored", members, bytes.NewReader(export.Bytes()), func(yield func([]byte, error) bool) {
+		return Import("restored", members, Provenance{}, bytes.NewReader(export.Bytes()), func(yield func([]byte, error) bool) {
 			for index := firstIndex; index < len(entries) && yield(entries[index], nil); index++ {
 				continue
 			}

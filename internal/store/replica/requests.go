@@ -48,6 +48,11 @@ func (r *Replica) ReadIndex(ctx context.Context) error {
 	}
 }
 
+// RequestSnapshot makes the node replace its log by a snapshot, once that has an entry.
+func (r *Replica) RequestSnapshot() {
+	r.update(r.core.RequestSnapshot)
+}
+
 // CheckReady returns nil if this node is a voter that knows a leader and has caught up, and otherwise says why not.
 func (r *Replica) CheckReady() error {
 	if problem := r.GetStatus().Problem; problem != "" {

@@ -19,8 +19,9 @@ const MaxTokenDepotCount = 1_000
 // ValidateToken checks all of a new token that does not depend on the state.
 func ValidateToken(created *wire.Token) error {
 	err := topology.ValidateLabels("labels", created.GetLabels())
+	maxDepotCount := topology.MaxDepotCount // A person has the depots of several tokens.
 	if !created.IsPersonal() {
-		err = cmp.Or(topology.ValidateID("id", created.GetId()), err)
+		maxDepotCount, err = MaxTokenDepotCount, cmp.Or(topology.ValidateID("id", created.GetId()), err)
 	}
 	switch {
 	case err != nil:
@@ -31,8 +32,8 @@ func ValidateToken(created *wire.Token) error {
 		return invalid.Errorf("role", created.Role, "cannot be limited to depots or labels")
 	case len(created.SecretSha256) != sha256.Size:
 		return invalid.Errorf("secret_sha256", "", "must have %d bytes", sha256.Size)
-	case len(created.DepotIds) > MaxTokenDepotCount:
-		return invalid.Errorf("depots", len(created.DepotIds), "exceeds the limit of %d depots", MaxTokenDepotCount)
+	case len(created.DepotIds) > maxDepotCount:
+		return invalid.Errorf("depots", len(created.DepotIds), "exceeds the limit of %d depots", maxDepotCount)
 	}
 	for _, id := range created.DepotIds {
 		if err := topology.ValidateID("depots", id); err != nil {

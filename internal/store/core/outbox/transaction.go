@@ -36,6 +36,11 @@ func (t table) buildRange(chargerID string, firstNumber uint64) kv.Range {
 	return kv.Range{Start: t.buildNumberKey(chargerID, firstNumber), End: kv.NewPrefixRange(t.buildKey(chargerID, nil)).End}
 }
 
+// ListPayloadRanges returns the keys whose values have the payloads of messages.
+func ListPayloadRanges() []kv.Range {
+	return []kv.Range{kv.NewPrefixRange([]byte(pendingTable)), kv.NewPrefixRange([]byte(rejectedTable))}
+}
+
 type message interface {
 	MarshalVT() ([]byte, error)
 	UnmarshalVT(data []byte) error

@@ -113,3 +113,13 @@ func TestRevocationEndsThePersonsEarlierIDTokens(t *testing.T) {
 	h.requireSaved(other)
 	h.requireSaved(h.newCheckedSignOn("a~2", "staff"))
 }
+
+func TestPersonMayHaveMoreDepotsThanAGroup(t *testing.T) {
+	h := newHarness(t)
+	h.createGroupToken("staff", token.RoleViewer)
+	write := h.newSignOn("a~1", token.RoleViewer, "staff")
+	for index := range 1200 {
+		write.GetCreateToken().DepotIds = append(write.GetCreateToken().DepotIds, fmt.Sprint("depot-", index))
+	}
+	h.requireSaved(write)
+}

@@ -29,6 +29,12 @@ func (n *Node) getSnapshotProgress() float64 {
 	return max(progress, min(earlyProgress, float64(n.now-a.snapshotAt)/float64(earlySnapshotInterval)))
 }
 
+// RequestSnapshot makes one due, whatever the log's volume.
+func (n *Node) RequestSnapshot() {
+	n.log.isSnapshotRequested = true
+	n.advance()
+}
+
 func (n *Node) queueSnapshotIfDue() {
 	a := &n.applier
 	isDue := n.log.isSnapshotRequested || n.getSnapshotProgress() >= 1
