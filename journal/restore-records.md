@@ -14,6 +14,8 @@ The invariant is now: **a recovery keeps all that either group acknowledged befo
 | Each group stores its ancestors' positions | Rejected. It answers only whether to warn, which one time in `RecordGroup` does too. |
 | **The latest group that any given control state of this cluster names** | Chosen. Revisions order the generations, since each starts at the wall clock. A recovery that nobody has used yields to the members of an earlier one. |
 
+That was not enough for the undo of a recovery, which moves the naming state away. So each import also writes `provenance.json`, with the cluster's origin and its own time. Such a group counts if it has a later committed entry than the named ones.
+
 ## Which copy
 
 A copy is an export with committed entries only (a backup, an archive, a member's database or nothing), followed by a member's log. Each log is combined with each export that it continues, so a corrupt database costs nothing while its log reaches back to another export.

@@ -1,11 +1,14 @@
 package pki
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 func extendCertificate(store, gateway *Credentials, now time.Time) error {
@@ -39,6 +42,20 @@ func TestOCPPChargerRefusesARevokedGateway(t *testing.T) {
 
 	assert.Error(t, connectStation(t, authority, revoked, later))
 	assert.NoError(t, connectStation(t, authority, renewed, later))
+}
+
+func TestOCPPChargerRefusesARevokedGatewayAtOnce(t *testing.T) {
+	authority, start := newTestAuthority(t), time.Now()
+	store, revoked := issueNode(t, authority, RoleStore), issueNode(t, authority, RoleGateway)
+	require.NoError(t, extendCertificate(store, revoked, start))
+	store.SetRevokedKeys([][]byte{revoked.current.Load().identity.DeviceID})
+
+	var failure error
+	if connectStation(t, authority, revoked, start.Add(time.Hour)) == nil {
+		failure = errors.New("the charger accepts the revoked gateway")
+	}
+
+	knownbug.ExpectFailure(t, "revoked-gateway-stays-trusted-for-ocpp", "accepts the revoked gateway", failure)
 }
 
 func TestCertificateOutlastsADayWithoutTheStore(t *testing.T) {

@@ -34,7 +34,7 @@ func (s *State) StartGeneration(unixMicros int64, adminToken *wire.Token) error 
 // completeUnixMicros. The last entries of an override's log may be later, and uncommitted. In addition:
 //
 //   - No lease outlasts the start of a scheduled cap that may be lost; see restore_witnesses.go.
-//   - Each OCPP charger needs a new setup.
+//   - Each OCPP charger needs a new setup, and its stored interrupted transactions are not resumed.
 //   - Each depot is held until it has its evidence; see restore_holds.go.
 //   - The tokens are disabled, and the confirmation revokes the unused node keys; see restore_credentials.go.
 func (s *State) StartIncompleteGeneration(completeUnixMicros, unixMicros int64, adminToken *wire.Token) error {
@@ -74,6 +74,7 @@ func (s *State) startGeneration(completeUnixMicros, unixMicros int64, adminToken
 	if mayLackWrites {
 		s.access.DisableTokens()
 		s.withdrawOCPPSetups(uint64(unixMicros))
+		s.forgetInterruptedTransactions()
 		s.holdAllDepots()
 	}
 	s.access.Tokens[adminToken.Id] = adminToken

@@ -406,3 +406,20 @@ func TestVerifiedDepotWaitsForAChargerThatIsAddedBeforeItsRelease(t *testing.T) 
 	h.answerChargers("north", "added")
 	assert.Empty(t, h.listUnconfirmedDepots())
 }
+
+func TestIncompleteRestoreResumesNoInterruptedTransaction(t *testing.T) {
+	for _, isConfigured := range []bool{false, true} {
+		h, _ := newStationHarness(t)
+		handover := &chargerpb.OcppHandover{Running: []*chargerpb.OcppTransaction{{OutletId: 1}}, Interrupted: []*chargerpb.OcppTransaction{{OutletId: 2}}}
+		encoded, err := (&chargerpb.OcppDeviceState{Handover: handover}).MarshalVT()
+		require.NoError(t, err)
+		h.writeRecord("north", "n1", &wire.ChargerRecord{DeviceId: []byte("station"), IsConfigured: isConfigured, OcppDeviceState: encoded})
+
+		h.restoreAfter(func() {})
+
+		deviceState := &chargerpb.OcppDeviceState{}
+		require.NoError(t, deviceState.UnmarshalVT(h.getDepot("north").getRecord("n1").OcppDeviceState))
+		assert.Empty(t, deviceState.Handover.Interrupted)
+		assert.Len(t, deviceState.Handover.Running, 1)
+	}
+}

@@ -95,3 +95,17 @@ func (s *State) withdrawOCPPSetups(nextEpoch uint64) {
 		}
 	}
 }
+
+// forgetInterruptedTransactions keeps a gateway from resuming one for a later vehicle, whose arrival the restore may have lost.
+func (s *State) forgetInterruptedTransactions() {
+	for _, depot := range s.fleet.SortedDepots {
+		for index := range depot.Records {
+			deviceState := facts.MustDecode(depot.GetBinding(index).OCPPDeviceState, &chargerpb.OcppDeviceState{})
+			if len(deviceState.Handover.GetInterrupted()) > 0 {
+				deviceState.Handover.Interrupted = nil
+				depot.GetWritableRecords()
+				depot.WriteBinding(&wire.ChargerRecord{Index: uint32(index), OcppDeviceState: facts.AppendMessage(nil, deviceState)})
+			}
+		}
+	}
+}
