@@ -85,7 +85,10 @@ func NewProvider(config Config) (*Provider, error) {
 	case config.Validity < time.Minute || config.Validity > maxValidity:
 		return nil, fmt.Errorf("--oidc-valid-for %v must be from 1m to %v", config.Validity, maxValidity)
 	}
-	p := &Provider{config: config, http: &http.Client{Timeout: providerTimeout}}
+	// Sign-ons are rare, and HTTP/2 would keep using an idle connection that a firewall has dropped.
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.DisableKeepAlives = true
+	p := &Provider{config: config, http: &http.Client{Transport: transport, Timeout: providerTimeout}}
 	if config.ClientSecretFile != "" {
 		content, err := os.ReadFile(config.ClientSecretFile)
 		if err != nil {

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -120,4 +121,16 @@ func TestDiscoveredEndpointsNeedTLS(t *testing.T) {
 		_, err := startMockProvider(t, object{field: "http://id.example.com/path"}).GetAuthorizationURL(t.Context())
 		assert.ErrorContains(t, err, field+` "http://id.example.com/path" must start with https://`)
 	}
+}
+
+// An HTTP/2 connection that has died silently would otherwise take every later request.
+func TestNoConnectionToTheProviderIsReused(t *testing.T) {
+	m := startMockProvider(t, nil)
+	var isReused atomic.Bool
+	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { isReused.CompareAndSwap(false, info.Reused) }})
+	for range 3 {
+		_, err := m.VerifyPerson(ctx, &client.SignOnRequest{Code: m.signToken(t, nil), Nonce: "nonce"})
+		require.NoError(t, err)
+	}
+	assert.False(t, isReused.Load())
 }
