@@ -26,13 +26,16 @@ var binary, normalBinary string
 // each core. Each cluster preallocates 370 MB of disk, which bounds the count on a large one.
 const minParallelCount, maxParallelCount = 4, 16
 
+// coresPerTest leaves a margin beside the two that a starting cluster takes with the race detector.
+const coresPerTest = 3
+
 // minCoreCountForRaces is what the nodes of the parallel tests need with the race detector.
 // On two cores, its cost alone makes them miss their timeouts.
 const minCoreCountForRaces = 8
 
 func TestMain(m *testing.M) {
 	// m.Run parses the command line, where -parallel overrides this default.
-	if err := flag.Set("test.parallel", strconv.Itoa(min(max(runtime.GOMAXPROCS(0), minParallelCount), maxParallelCount))); err != nil {
+	if err := flag.Set("test.parallel", strconv.Itoa(min(max(runtime.GOMAXPROCS(0)/coresPerTest, minParallelCount), maxParallelCount))); err != nil {
 		panic(err)
 	}
 	os.Exit(buildAndRun(m))
