@@ -117,11 +117,12 @@ func (c *Collector) recordConnector(at statusTime, target *connector, reported *
 		return reading{
 			sessionID: session.Id, start: at.convert(session.StartedAt, unit.DistantPast), takenAt: at.convert(takenAt, at.receivedAt),
 			energyWh: session.EnergyWh, vehicleID: findVehicle(session.VehicleKey),
+			startRegisterWh: session.GetStartRegisterWh(), hasRegister: session.StartRegisterWh != nil, lacksFinalReading: session.LacksFinalReading,
 		}
 	}
 	ended := reported.EndedSessions[max(len(reported.EndedSessions)-wire.MaxRepeatedSessionCount+1, 0):]
 	for index, session := range ended {
-		if session.Id == target.endedID && session.EnergyWh <= target.endedWh {
+		if session.Id == target.endedID && session.EnergyWh <= target.endedWh && (!session.LacksFinalReading || target.isEndedIncomplete) {
 			ended = ended[index+1:]
 			break
 		}
@@ -129,14 +130,14 @@ func (c *Collector) recordConnector(at statusTime, target *connector, reported *
 	for _, session := range ended {
 		if session.Id != 0 {
 			end := newReading(session, session.EndedAt)
-			end.hasEnded, target.endedID, target.endedWh = true, session.Id, session.EnergyWh
+			end.hasEnded, target.endedID, target.endedWh, target.isEndedIncomplete = true, session.Id, session.EnergyWh, session.LacksFinalReading
 			c.addReading(target, end)
 		}
 	}
 	if session := reported.Session; session.GetId() != 0 && session.Id != target.endedID {
 		next := newReading(session, session.SampledAt)
-		if next.hasRegister = reported.RegisterWh != nil && reported.RegisterSampledAt == session.SampledAt; next.hasRegister {
-			next.startRegisterWh = *reported.RegisterWh - session.EnergyWh
+		if !next.hasRegister && !reported.HasStartRegisters && reported.RegisterWh != nil && reported.RegisterSampledAt == session.SampledAt {
+			next.hasRegister, next.startRegisterWh = true, *reported.RegisterWh-session.EnergyWh
 		}
 		c.addReading(target, next)
 	}

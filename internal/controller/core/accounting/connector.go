@@ -18,6 +18,7 @@ type reading struct {
 	startRegisterWh               int64
 	vehicleID                     string
 	hasEnded, hasRegister, isIdle bool
+	lacksFinalReading             bool
 }
 
 // connector keeps only the readings that the store needs: a session's first and last, and those on both sides of an interval's end.
@@ -32,9 +33,10 @@ type connector struct {
 	// queuedAt is the takenAt of the last reading that was queued.
 	queuedAt unit.Instant
 	queued   []reading
-	// endedID and endedWh are those of the latest ended session, which each Status repeats.
-	endedID uint64
-	endedWh int64
+	// These are of the latest ended session, which each Status repeats.
+	endedID           uint64
+	endedWh           int64
+	isEndedIncomplete bool
 }
 
 func (c *Collector) getIntervalStart(instant unit.Instant) int64 {
@@ -53,7 +55,7 @@ func (c *Collector) addReading(target *connector, next reading) {
 	} else if target.hasLatest && !next.hasEnded && next.start >= latest.start {
 		c.meteredWh += next.energyWh
 	}
-	isBoundary := !isSameSession || riseWh < 0 || next.hasEnded != latest.hasEnded
+	isBoundary := !isSameSession || riseWh < 0 || next.hasEnded != latest.hasEnded || next.lacksFinalReading != latest.lacksFinalReading
 	start := c.getIntervalStart(next.takenAt)
 	isNextInterval := c.getIntervalStart(latest.takenAt) != start
 	// The store divides a rise evenly over the time since the previous reading that it has, so it needs the end of a pause.

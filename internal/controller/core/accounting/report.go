@@ -122,7 +122,7 @@ func (c *Collector) takeReadings(report *wire.EnergyReport, includesLatest bool)
 func (c *Collector) encodeReading(source reading, maxUnixMicros int64) *wire.SessionReading {
 	encoded := &wire.SessionReading{
 		SessionId: source.sessionID, UnixMicros: max(min(c.convertInstant(source.takenAt), maxUnixMicros), 0),
-		EnergyWh: source.energyWh, HasEnded: source.hasEnded, VehicleId: source.vehicleID,
+		EnergyWh: source.energyWh, HasEnded: source.hasEnded, VehicleId: source.vehicleID, LacksFinalReading: source.lacksFinalReading,
 	}
 	if source.start != unit.DistantPast {
 		encoded.Start = max(min(c.convertInstant(source.start), encoded.UnixMicros), 0)

@@ -81,6 +81,7 @@ func newOCPP(progress Progress, now unit.Instant) *ocpp {
 		ConnectorCount:         config.OCPP.Connectors,
 		PhaseCount:             int32(phaseCount),
 		Voltage:                o.depot.Layout.Voltage,
+		MaxWatts:               config.GetMaxWatts(o.depot.Layout.Voltage),
 	}
 	o.admission, o.lowestUnacceptedAmps = newAdmission(config), unit.Unlimited
 	o.loadDeviceState(now)

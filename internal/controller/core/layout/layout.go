@@ -5,6 +5,7 @@ package layout
 import (
 	"cmp"
 	"iter"
+	"math/bits"
 	"slices"
 	"strings"
 	"time"
@@ -366,4 +367,9 @@ func ContainsIndex(count int, isSelected func(index int) bool) bool {
 		}
 	}
 	return false
+}
+
+// GetMaxWatts returns the most that the charger can draw at voltage.
+func (c *Charger) GetMaxWatts(voltage int32) uint32 {
+	return uint32(max(c.MaxAmps, c.HardwareMaxAmps)) * uint32(voltage) * uint32(bits.OnesCount32(c.PhaseMask))
 }

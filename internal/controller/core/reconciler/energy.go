@@ -3,7 +3,6 @@ package reconciler
 import (
 	"cmp"
 	"hash/crc32"
-	"math/bits"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/planning"
@@ -16,8 +15,7 @@ import (
 
 func (r *Reconciler) recordEnergy(now unit.Instant, index int, status *chargerpb.Status) {
 	config := &r.layout.Chargers[index]
-	maxWatts := uint32(max(config.MaxAmps, config.HardwareMaxAmps)) * uint32(r.layout.Voltage) * uint32(bits.OnesCount32(config.PhaseMask))
-	r.energy.RecordStatus(now, accounting.Charger{Handle: int(r.chargers[index].handle), ID: config.ID, MaxWatts: maxWatts}, status, r.findVehicleID)
+	r.energy.RecordStatus(now, accounting.Charger{Handle: int(r.chargers[index].handle), ID: config.ID, MaxWatts: config.GetMaxWatts(r.layout.Voltage)}, status, r.findVehicleID)
 }
 
 func (r *Reconciler) findVehicleID(vehicleKey []byte) string {

@@ -89,6 +89,7 @@ func (s *Session) HandleGrant(now time.Time, grant *chargerpb.Grant) {
 	}
 	g.unsent = grant
 	g.encoding = grant.Ocpp.Encoding
+	s.sessions.SetMaxWatts(g.encoding.GetMaxWatts())
 	g.receivedAt = now
 	if milliwatts := g.encoding.MilliwattsPerAmp; milliwatts != previous.GetMilliwattsPerAmp() {
 		s.meters.RecordNewConversion(now, previous, milliwatts)

@@ -23,7 +23,7 @@ func (s *Session) buildHandover(now time.Time) *chargerpb.OcppHandover {
 		MayBePaused: g.mayBePaused, GuardFailure: g.guardFailure, IsGuardUnconfirmed: g.isGuardUnconfirmed, MayLackLease: g.mayLackLease, NeedsResumeIdTag: s.needsResumeIDTag,
 		MayHaveStopped: s.admission.refusesTransactions || s.station.MayHaveStopped && isIncomplete, MayHaveDisabled: s.mayHaveDisabled,
 		Sessions: s.sessions.BuildHandover(), AppliesOnlyLevelZero: s.adaptation.appliesOnlyLevelZero, ClearedPurpose: s.adaptation.clearedPurpose,
-		ReportsOccupancy: s.occupancy.isProven, ProfileDoubtEpoch: g.profileDoubtEpoch,
+		ReportsOccupancy: s.occupancy.isProven, ProfileDoubtEpoch: g.profileDoubtEpoch, ZoneSkewSeconds: int32(s.clock.timestamps.getZoneSkew() / time.Second),
 	}
 	if !g.pauses.Start.IsZero() {
 		handover.PauseStart = g.pauses.Start.Unix()
@@ -67,6 +67,9 @@ func (s *Session) applyHandover(now time.Time, handover *chargerpb.OcppHandover)
 	s.meters.InheritStarts(slices.Concat(handover.GetRunning(), s.config.History.getRecentStarts(now)))
 	for _, c := range s.station.ApplyHandover(now, now.Add(-stopRetryDelay), handover) {
 		s.confirmTransaction(c)
+	}
+	if s.clock.timestamps.inheritZone(time.Duration(handover.GetZoneSkewSeconds()) * time.Second) {
+		s.sessions.RedateEarlyEvents(s.clock.correctTimestamp)
 	}
 	s.sessions.ApplyHandover(now, handover.GetSessions())
 	if !s.retries.hasRestarted {

@@ -90,8 +90,12 @@ func (s *Session) decodeMessage(now time.Time, frame codec.Frame, isBilling bool
 
 func (s *Session) dateMessage(now time.Time, report *codec.Report, timestamp codec.Text) connector.Message {
 	message := connector.Message{Report: report, OccurredAt: now}
-	if parsed, _ := timestamp.ParseTimestamp(); !parsed.IsZero() {
-		message.OccurredAt = now.Add(min(s.clock.convertTimestamp(now, parsed).Sub(now), 0))
+	if message.WrittenAt, _ = timestamp.ParseTimestamp(); !message.WrittenAt.IsZero() {
+		// No queue waits on a connection that has been idle, so the first timestamp of a new device shows its zone.
+		if now.Sub(s.openedAt) > connector.NextReportTimeout && !s.backlog.exists() && s.sessions.IsKnownEmpty() {
+			s.clock.timestamps.presumeZone(now.Sub(message.WrittenAt))
+		}
+		message.OccurredAt = now.Add(min(s.clock.convertTimestamp(now, message.WrittenAt).Sub(now), 0))
 	}
 	message.IsQueued = report.Offline == "true" || now.Sub(message.OccurredAt) > metering.MaxSampleAge
 	return message
@@ -111,7 +115,7 @@ func (s *Session) observeCall(now time.Time, action string, message connector.Me
 	case codec.ActionStartTransaction:
 		if started := s.station.HandleStart(now, message); started != nil {
 			startWh, _ := message.MeterStart.ParseNumber()
-			s.meters.StartSession(started.ID, startWh)
+			s.meters.StartSession(now, started.ID, startWh)
 			s.matchResume(started, message)
 		}
 	case codec.ActionStopTransaction:
@@ -124,6 +128,9 @@ func (s *Session) observeCall(now time.Time, action string, message connector.Me
 		}
 	}
 	if sampled != nil {
+		if sampled.PrecedesDemandEnd(message) {
+			values = values.OmitLoad()
+		}
 		s.meters.RecordValues(now, sampled.ID, values)
 	}
 }

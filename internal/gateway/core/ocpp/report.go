@@ -22,12 +22,13 @@ func (s *Session) logSession(now time.Time, action string, message connector.Mes
 	event := sessionlog.Event{
 		ConnectorID: cmp.Or(message.EVSE.ID, message.EVSEID, message.ConnectorID).ParseID(), TransactionID: strings.Clone(message.GetTransactionID()),
 		IsIDExact: s.config.Version == codec.Version201, OccurredAt: message.OccurredAt, IsQueued: message.IsQueued, Reading: values.GetReading(),
+		WrittenAt: message.WrittenAt,
 	}
 	switch {
 	case action == codec.ActionStartTransaction:
-		event.Kind, event.Reading.StartWh = sessionlog.EventStart, parseWattHours(message.MeterStart)
+		event.Kind, event.Reading = sessionlog.EventStart, metering.Reading{StartWh: parseWattHours(message.MeterStart)}
 	case action == codec.ActionStopTransaction:
-		event.Kind, event.Reading.RegisterWh = sessionlog.EventEnd, parseWattHours(message.MeterStop)
+		event.Kind, event.Reading = sessionlog.EventEnd, metering.Reading{RegisterWh: parseWattHours(message.MeterStop)}
 	case action == codec.ActionTransactionEvent && message.EventType == "Started":
 		event.Kind = sessionlog.EventStart
 	case action == codec.ActionTransactionEvent && message.EventType == "Ended":

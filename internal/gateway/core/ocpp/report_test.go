@@ -81,6 +81,7 @@ func TestConnectorShowsItsVehicle(t *testing.T) {
 		expected := &chargerpb.Session{
 			Id: shown.Session.Id, StartedAt: startedAt.UnixMicro(), EnergyWh: 4500, SampledAt: h.now.UnixMicro(),
 			VehicleKey: charger.HashVehicleID("0A:1B:2C:3D:4E:5F"), StateOfChargePercent: new(int32(41)), StateOfChargeEnergyWh: 4500,
+			StartRegisterWh: new(int64(100_000)),
 		}
 		assert.True(t, expected.EqualVT(shown.Session), "%v", shown.Session)
 		assert.NotContains(t, h.status.String(), "0a1b2c")

@@ -9,7 +9,8 @@ import (
 
 const (
 	// zoneStep divides the offset of every time zone.
-	zoneStep = 15 * time.Minute
+	zoneStep      = 15 * time.Minute
+	maxZoneOffset = 14 * time.Hour
 	// Two messages that arrive minSkewInterval apart are live if they are equally old, within skewTolerance.
 	minSkewInterval = 3 * time.Second
 	skewTolerance   = 1500 * time.Millisecond
@@ -24,6 +25,29 @@ type timestampSkew struct {
 	candidateAt time.Time
 	// isCandidateSteady is set once a later message has been equally old.
 	isCandidateSteady bool
+}
+
+// presumeZone takes the skew of a message that is not queued, unless an earlier one has had a timestamp.
+func (t *timestampSkew) presumeZone(skew time.Duration) {
+	if zoneOffset := skew.Round(zoneStep); t.candidateAt.IsZero() && t.confirmed == 0 && zoneOffset.Abs() <= maxZoneOffset && (skew-zoneOffset).Abs() <= 2*skewTolerance {
+		t.confirmed = zoneOffset
+	}
+}
+
+// getZoneSkew returns 0 unless a time zone explains the timestamps. Any other skew ends once the clock is set.
+func (t *timestampSkew) getZoneSkew() time.Duration {
+	if t.confirmed%zoneStep != 0 || t.confirmed.Abs() > maxZoneOffset {
+		return 0
+	}
+	return t.confirmed
+}
+
+// inheritZone takes getZoneSkew of an earlier connection, and reports whether that applies.
+func (t *timestampSkew) inheritZone(zoneSkew time.Duration) (isApplied bool) {
+	if isApplied = zoneSkew != 0 && t.confirmed == 0 && !t.isCandidateSteady; isApplied {
+		t.confirmed = zoneSkew
+	}
+	return isApplied
 }
 
 // convertTimestamp returns the gateway's time for a timestamp in a message that has arrived at now.
@@ -42,6 +66,12 @@ func (c *clockState) convertTimestamp(now, timestamp time.Time) time.Time {
 			t.confirmed = skew
 		}
 	}
+	return c.correctTimestamp(now, timestamp)
+}
+
+// correctTimestamp is convertTimestamp without learning from the message.
+func (c *clockState) correctTimestamp(now, timestamp time.Time) time.Time {
+	t, skew := &c.timestamps, now.Sub(timestamp)
 	for _, correction := range []time.Duration{0, t.confirmed, -time.Duration(c.offsetSeconds) * time.Second} {
 		if (skew - correction).Abs() <= metering.MaxSampleAge {
 			return timestamp.Add(correction)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // connectorUpdate applies one connector's readings.
@@ -149,6 +150,9 @@ func (u *connectorUpdate) advanceSession(session *wire.SessionAccount, reading *
 		highest.UnixMicros = max(highest.UnixMicros, reading.UnixMicros)
 	}
 	isLatest := session == u.getLatest()
+	// A gateway with the handover of a backup may know less of the session than its record has.
+	reportsMissingEnd := reading.LacksFinalReading && !migrate.NoMissingEnds.AppliesTo(u.formatVersion)
+	isEndMissing := reportsMissingEnd && (!highest.HasEnded || riseWh >= 0)
 	// A session goes on after its end if its vehicle resumes.
 	highest.HasEnded = reading.HasEnded || highest.HasEnded && (u.isOvertaken || !isLatest)
 	if highest.StartRegisterWh == nil && reading.StartRegisterWh != nil {
@@ -160,7 +164,8 @@ func (u *connectorUpdate) advanceSession(session *wire.SessionAccount, reading *
 	return u.updateRecord(session, func(record *wire.ChargingSession) {
 		addAmount(record.Amount, added)
 		record.LastUnixMicros, record.VehicleId = highest.UnixMicros, cmp.Or(reading.VehicleId, record.VehicleId)
-		record.HasEnded, record.LacksFinalReading = highest.HasEnded || !isLatest, !highest.HasEnded && !isLatest
+		record.HasEnded = highest.HasEnded || !isLatest
+		record.LacksFinalReading = !highest.HasEnded && !isLatest || isEndMissing || reportsMissingEnd && record.LacksFinalReading
 	})
 }
 

@@ -64,6 +64,8 @@ type Message struct {
 	*codec.Report
 	// OccurredAt is its timestamp by the gateway's clock, or the time of arrival without one.
 	OccurredAt time.Time
+	// WrittenAt is that timestamp as the charger has written it, or zero.
+	WrittenAt time.Time
 	// IsQueued is set for a message that has waited in the charger, and so may be outdated.
 	IsQueued bool
 }
@@ -106,6 +108,8 @@ type Connector struct {
 	fault                                   fault
 	// runningAt is the time of the latest status that only a running transaction causes.
 	runningAt time.Time
+	// demandEndedAt is the time of the latest status that has ended a demand.
+	demandEndedAt time.Time
 	// departedAt and departedID are those of the latest vehicle that has left.
 	departedAt time.Time
 	departedID string
@@ -214,6 +218,11 @@ func (c *Connector) IsOutdated(message Message) bool {
 	return message.IsQueued && message.OccurredAt.Before(c.departedAt)
 }
 
+// PrecedesDemandEnd reports whether the status that has ended the demand has overtaken samples.
+func (c *Connector) PrecedesDemandEnd(samples Message) bool {
+	return c.GetDemand() == DemandNone && samples.OccurredAt.Round(0).Sub(c.demandEndedAt.Round(0)) <= 0
+}
+
 // mayPrecedeDeparture allows for a charger that dates the last messages of a transaction just after the status.
 func (c *Connector) mayPrecedeDeparture(message Message) bool {
 	// Round removes the monotonic readings, which would order two equal timestamps at random.
@@ -269,6 +278,9 @@ func (s *Station) HandleStatus(now time.Time, notification Message) (needsStatus
 			c.runningAt = notification.OccurredAt
 			s.apply(now, c, eventActivity)
 		}
+	}
+	if c.ID > 0 && previousDemand > DemandNone && c.GetDemand() == DemandNone {
+		c.demandEndedAt = notification.OccurredAt
 	}
 	if !notification.IsQueued || c.GetDemand() != DemandNone || previousDemand == DemandNone {
 		return false

@@ -32,8 +32,10 @@ type Transaction struct {
 
 	// isReported is set by a StartTransaction or TransactionEvent. The reply to an earlier transaction's may arrive before.
 	isReported bool
-	endReason  codec.Text
-	endedAt    time.Time
+	// reportedStartAt is the time in the message of its start, or zero.
+	reportedStartAt time.Time
+	endReason       codec.Text
+	endedAt         time.Time
 	// laterPauseAt is when 0 A was first sent after its end or a fault had shown. That pause is an effect, not the cause.
 	laterPauseAt time.Time
 	offer        offer
@@ -126,6 +128,7 @@ func (s *Station) showsVehicle(c *Connector, start Message) bool {
 func (s *Station) recordStart(now time.Time, c *Connector, start Message) {
 	stop := c.Transaction.Stop
 	s.apply(now, c, eventStart)
+	c.Transaction.reportedStartAt = start.OccurredAt
 	// The report of a stop has waited in the charger for this repeated start.
 	if start.IsQueued && !stop.SentAt.IsZero() {
 		c.Transaction.Stop.DeliveredAt = now
@@ -350,7 +353,7 @@ func (s *Station) RecordPauseSending(now time.Time) {
 // A doubt counts against it, because a driver may have meant to end the session.
 func (s *Station) isEndedByLimit(t *Transaction) bool {
 	isOwnStop, pauseStart := t.Stop.explainsEnd(t.endedAt), s.limits.FindPauseStart(t.endedAt, t.laterPauseAt)
-	if pauseStart.IsZero() && t.laterPauseAt.IsZero() && s.limits.MayHoldOnlyGuard() && t.endedAt.Sub(t.StartedAt) <= MaxEndDelay {
+	if pauseStart.IsZero() && t.laterPauseAt.IsZero() && s.limits.MayHoldOnlyGuard() && t.hasEndedAtOnce() {
 		pauseStart = t.StartedAt // It has probably begun under the guard's 0 A.
 	}
 	switch t.endReason {
@@ -361,9 +364,14 @@ func (s *Station) isEndedByLimit(t *Transaction) bool {
 		return isOwnStop || !pauseStart.IsZero() || s.limits.MayHaveLackedShare(t.endedAt)
 	case "Local", "EVDisconnected":
 		// Drivers cause these reasons too, so they count only directly after the limit became 0 A.
-		return !pauseStart.IsZero() && min(t.endedAt.Sub(pauseStart), t.endedAt.Sub(t.StartedAt)) <= MaxEndDelay
+		return !pauseStart.IsZero() && (t.endedAt.Sub(pauseStart) <= MaxEndDelay || t.hasEndedAtOnce())
 	}
 	return false
+}
+
+// hasEndedAtOnce reports whether the end has directly followed the start. StartedAt alone is the arrival of a message, which may have been queued.
+func (t *Transaction) hasEndedAtOnce() bool {
+	return t.endedAt.Sub(cmp.Or(t.reportedStartAt, t.StartedAt)).Abs() <= MaxEndDelay
 }
 
 // Terminate follows a call of the CSMS that ends the transaction of c, which is then never resumed.

@@ -30,8 +30,10 @@ const (
 
 // meter holds an outlet's latest values.
 type meter struct {
-	register
-	window energyWindow
+	Register
+	// hasMeterStart is set if a StartTransaction has begun Register.
+	hasMeterStart bool
+	window        energyWindow
 
 	// load has the gateway's time, which is zero without a usable sample.
 	load load
@@ -54,11 +56,7 @@ type meter struct {
 }
 
 func (m *meter) recordValues(now time.Time, values *Values, source Source) {
-	if values.hasStart {
-		m.startSession(values.startWh)
-	}
-	if values.hasRegister {
-		m.recordRegister(values.registerWh)
+	if m.recordReading(now, values.GetReading(), source.GetEncoding().GetMaxWatts()); values.registers.exists() {
 		m.reportCount++
 	}
 	if values.load == (load{}) {
@@ -97,7 +95,7 @@ func (s *Station) applyMeterValues(now time.Time, o *outlet, values *Values) {
 		return
 	}
 	if m.load != previous {
-		if values.hasRegister && !values.isRegisterInexact && o != s.outlets[0] {
+		if values.registers.isExact() && o != s.outlets[0] {
 			m.load.output.overdrawAmps = s.updateEnergyWindow(now, m)
 		}
 		// Not every model gives a triggered sample the context Trigger.

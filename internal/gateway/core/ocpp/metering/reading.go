@@ -19,20 +19,27 @@ type Reading struct {
 	// StartWh is the register at the start of the transaction.
 	RegisterWh, StartWh  *float64
 	StateOfChargePercent *int32
+	// IsOfInlet and IsStartOfInlet are set for a register that may be the building's.
+	IsOfInlet, IsStartOfInlet bool
+	// IsFinal is set if no later reading of the transaction will follow.
+	IsFinal bool
 }
 
 // GetReading returns the newest of each value.
 func (m *Values) GetReading() (reading Reading) {
-	if m.hasRegister && m.registerWh < MaxRegisterWh {
-		reading.RegisterWh = new(m.registerWh)
-	}
-	if m.hasStart && m.startWh < MaxRegisterWh {
-		reading.StartWh = new(m.startWh)
-	}
+	reading.RegisterWh, reading.IsOfInlet = m.registers.getTotalWh()
+	reading.StartWh, reading.IsStartOfInlet = m.startRegisters.getTotalWh()
 	if m.stateOfChargePercent > 0 {
 		reading.StateOfChargePercent = new(m.stateOfChargePercent)
 	}
 	return reading
+}
+
+// OmitLoad returns a copy without the current and the power.
+func (m *Values) OmitLoad() *Values {
+	copied := *m
+	copied.load = load{}
+	return &copied
 }
 
 // ConvertPercent returns 0 for a value that is no state of charge. Chargers report 0 if the vehicle does not tell it.
@@ -41,39 +48,6 @@ func ConvertPercent(value float64) int32 {
 		return 0
 	}
 	return int32(math.Round(value))
-}
-
-// Register follows a connector's energy register through one transaction.
-type Register struct {
-	register
-}
-
-// Record takes the readings in the order of their messages.
-func (r *Register) Record(reading Reading) {
-	if reading.StartWh != nil {
-		r.startSession(*reading.StartWh)
-	}
-	if reading.RegisterWh != nil {
-		r.recordRegister(*reading.RegisterWh)
-	}
-}
-
-// GetStartWh returns the register at the start of the transaction, or else its first value. It returns nil without any.
-func (r *Register) GetStartWh() *int64 {
-	if !r.hasRegister {
-		return nil
-	}
-	return new(int64(r.startWh))
-}
-
-// GetEnergyWh returns that of the transaction.
-func (r *Register) GetEnergyWh() float64 {
-	return r.getEnergyWh()
-}
-
-// GetCumulativeWh returns the register, also at a charger whose samples count from the start of the transaction.
-func (r *Register) GetCumulativeWh() float64 {
-	return r.startWh + r.getEnergyWh()
 }
 
 // FindPowerWatts returns the power of a connector, or nil without a sample since it last began or ceased to charge.

@@ -2,148 +2,145 @@ package metering
 
 import (
 	"cmp"
-	"slices"
-
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/connector"
-	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+	"math"
+	"time"
 )
 
-// register follows an outlet's energy register through one session.
-type register struct {
-	// startWh is the register at the start of the session if hasSessionStart is set, and otherwise its first value on this connection.
-	startWh, registerWh          float64
-	hasRegister, hasSessionStart bool
-	// isRelative is set while the samples count from the start of the session, although startWh does not.
+const (
+	// minLifetimeWh is the least jump that shows a start of 0 to be that of a meter which could not be read.
+	minLifetimeWh = 100_000
+	// maxBatteryWh bounds what a transaction may have beyond the station's power, even if several readings agree.
+	maxBatteryWh = 1_000_000
+	// defaultMaxWatts applies while the owner has not told the power of the station.
+	defaultMaxWatts = 1_000_000
+)
+
+// Register follows a connector's energy register through one transaction.
+//
+// A rise that the station cannot have delivered in its time counts only once the next reading confirms it. A wrong
+// sample is never confirmed. Timestamps that are too close are, as from a queue of a charger without a clock.
+type Register struct {
+	// startWh is the register at the start of the transaction if hasStart is set, and otherwise its first value.
+	startWh, energyWh float64
+	// registerWh is the latest value as it was sampled.
+	registerWh float64
+	// unconfirmedWh is the energy by the latest reading if that has not counted, and otherwise 0.
+	unconfirmedWh float64
+	// These are Unix seconds. risenAt is the time of the reading that gave energyWh.
+	startedAt, risenAt    int64
+	hasRegister, hasStart bool
+	// isRelative is set while the samples count from the start of the transaction, although startWh does not.
 	isRelative bool
+	// isRateUnbounded is set once such a rise has been confirmed.
+	isRateUnbounded bool
+	// hasInletOrigin is set if startWh is from the inlet, and hasOutletReading by a reading of any other location.
+	hasInletOrigin, hasOutletReading bool
 }
 
-// startSession keeps what the register has shown if the charger repeats the start in each list of samples.
-func (r *register) startSession(startWh float64) {
-	if !r.hasSessionStart || startWh != r.startWh {
-		*r = register{startWh: startWh, registerWh: startWh, hasRegister: true, hasSessionStart: true}
+// Record takes the readings in the order of their messages. maxWatts is 0 if it is unknown.
+func (r *Register) Record(reading Reading, takenAt time.Time, maxWatts uint32) {
+	if !r.hasRegister {
+		r.startedAt, r.risenAt = takenAt.Unix(), takenAt.Unix()
 	}
+	if reading.StartWh != nil {
+		r.recordStart(*reading.StartWh, reading.IsStartOfInlet)
+	}
+	if reading.RegisterWh == nil || reading.IsOfInlet && r.hasOutletReading {
+		return
+	}
+	r.registerWh, r.hasOutletReading = *reading.RegisterWh, r.hasOutletReading || !reading.IsOfInlet
+	// A first value may be a wrong sample, and the inlet is another meter.
+	if !r.hasRegister || !r.hasStart && r.energyWh == 0 && r.registerWh < r.startWh || r.hasInletOrigin && !reading.IsOfInlet {
+		r.startWh, r.hasRegister, r.hasInletOrigin = r.registerWh-r.energyWh, true, reading.IsOfInlet
+	}
+	maxRiseWh := r.GetMaxRiseWh(takenAt, maxWatts)
+	if !r.selectOrigin(maxRiseWh) {
+		return
+	}
+	energyWh, unconfirmedWh := r.registerWh-r.getOriginWh(), r.unconfirmedWh
+	switch r.unconfirmedWh = 0; {
+	case energyWh <= r.energyWh:
+		return
+	case energyWh <= r.energyWh+maxRiseWh:
+	case r.startWh == 0 && r.energyWh == 0 && energyWh > maxRiseWh+minLifetimeWh:
+		r.startWh, r.risenAt = r.registerWh, takenAt.Unix()
+		return
+	case reading.IsOfInlet && !r.hasInletOrigin, energyWh > getDeliverableWh(r.startedAt, takenAt, maxWatts)+maxBatteryWh:
+		return
+	case reading.IsFinal:
+	case r.isRateUnbounded || maxWatts == 0 || unconfirmedWh > 0 && energyWh >= unconfirmedWh:
+		r.isRateUnbounded = true
+	default:
+		r.unconfirmedWh = energyWh
+		return
+	}
+	r.energyWh, r.risenAt = energyWh, takenAt.Unix()
 }
 
-// recordRegister takes a fall or a rise by half of startWh for a change of the origin. A register that only
-// rounds or lags is never off by so much, and a single sample of 0 is undone by the next.
-func (r *register) recordRegister(registerWh float64) {
+// recordStart ignores a second start, which may be a relative sample. One that follows other readings adds the energy before them.
+func (r *Register) recordStart(startWh float64, isOfInlet bool) {
+	switch earlierWh := r.startWh - startWh; {
+	case !r.hasRegister || r.startWh == 0 && r.energyWh == 0:
+		r.registerWh = startWh
+	case r.hasStart || isOfInlet != r.hasInletOrigin || earlierWh < 0 || earlierWh > maxBatteryWh || startWh == 0 && earlierWh > minLifetimeWh:
+		return
+	default:
+		r.energyWh += earlierWh
+	}
+	r.startWh, r.hasRegister, r.hasStart, r.hasInletOrigin = startWh, true, true, isOfInlet
+}
+
+// selectOrigin takes a fall or a rise by half of startWh for a change of the origin. A register that only rounds or lags
+// is never off by so much. It reports false for a value in kilowatt-hours that lacks its unit.
+func (r *Register) selectOrigin(maxRiseWh float64) (isUsable bool) {
 	switch {
-	case !r.hasRegister:
-		r.startWh = registerWh
-	case registerWh < r.startWh/2:
-		r.isRelative = r.hasSessionStart
-	case registerWh >= r.startWh && registerWh-r.registerWh > r.startWh/2:
-		r.isRelative = false
+	case r.isRelative:
+		r.isRelative = r.registerWh < r.startWh || r.registerWh-r.energyWh <= r.startWh/2
+	case r.registerWh >= r.startWh/2 || !r.hasStart:
+	case math.Abs(r.registerWh*1000-r.GetCumulativeWh()) <= maxRiseWh:
+		return false
+	default:
+		r.isRelative = true
 	}
-	r.registerWh, r.hasRegister = registerWh, true
+	return true
 }
 
-// getOriginWh returns the register's value at the start of the session.
-func (r *register) getOriginWh() float64 {
+// GetMaxRiseWh returns how far a reading at takenAt may be above GetCumulativeWh.
+func (r *Register) GetMaxRiseWh(takenAt time.Time, maxWatts uint32) float64 {
+	return getDeliverableWh(r.risenAt, takenAt, maxWatts) + registerErrorWh
+}
+
+func getDeliverableWh(startSeconds int64, end time.Time, maxWatts uint32) float64 {
+	return float64(max(end.Unix()-startSeconds, 0)) * float64(cmp.Or(maxWatts, defaultMaxWatts)) * highestVoltageFactor / time.Hour.Seconds()
+}
+
+// getOriginWh returns what a sample has at the start of the transaction.
+func (r *Register) getOriginWh() float64 {
 	if r.isRelative {
 		return 0
 	}
 	return r.startWh
 }
 
-func (r *register) getEnergyWh() float64 {
-	return max(r.registerWh-r.getOriginWh(), 0)
-}
-
-// StartSession takes the meterStart of a StartTransaction.
-func (s *Station) StartSession(id int32, startWh float64) {
-	o := s.getOutlet(id)
-	o.meter.register, o.endedEnergyWh = register{}, 0
-	o.meter.startSession(startWh)
-}
-
-// HandleDemandEnd implements connector.Observer. The last sample would otherwise stay for ever.
-func (s *Station) HandleDemandEnd(id int32) {
-	o := s.getOutlet(id)
-	energyWh := o.meter.getEnergyWh()
-	o.previousEnergyWh, o.endedEnergyWh, o.meter = cmp.Or(energyWh, o.previousEnergyWh), cmp.Or(energyWh, o.endedEnergyWh), meter{}
-}
-
-// HandleInterruption implements connector.Observer.
-func (s *Station) HandleInterruption(id int32) {
-	o := s.getOutlet(id)
-	o.earlierEnergyWh += cmp.Or(o.meter.getEnergyWh(), o.endedEnergyWh)
-	o.endedEnergyWh, o.meter = 0, meter{}
-}
-
-// HandleDeparture implements connector.Observer.
-func (s *Station) HandleDeparture(id int32) {
-	o := s.getOutlet(id)
-	o.earlierEnergyWh, o.endedEnergyWh, o.inherited = 0, 0, nil
-}
-
-// InheritStarts takes the running transactions of an earlier connection.
-func (s *Station) InheritStarts(transactions []*chargerpb.OcppTransaction) {
-	for _, earlier := range transactions {
-		if s.connectors.GetConnector(earlier.OutletId) != nil && earlier.StartWh != nil {
-			s.getOutlet(earlier.OutletId).inherited = earlier
-		}
+// GetStartWh returns the register at the start of the transaction, or else its first value. It returns nil without any.
+func (r *Register) GetStartWh() *int64 {
+	if !r.hasRegister {
+		return nil
 	}
+	return new(int64(r.startWh))
 }
 
-// GetStartWh returns the register less the energy of the connector's vehicle, or nil if that is unknown.
-func (s *Station) GetStartWh(id int32) *int64 {
-	switch o := s.getOutlet(id); {
-	case o.meter.hasSessionStart:
-		return new(int64(o.meter.getOriginWh() - o.earlierEnergyWh))
-	case o.inherited == nil || !o.connector.IsRunning():
-	case o.inherited.TransactionId == "" || o.inherited.TransactionId == o.connector.Transaction.ID:
-		return o.inherited.StartWh
-	}
-	return nil
+// HasStart is false while GetStartWh is only the first value.
+func (r *Register) HasStart() bool {
+	return r.hasStart
 }
 
-// applyInheritedStarts waits until that leaves no session's energy partial, because the owner adds its own sum until then.
-func (s *Station) applyInheritedStarts() {
-	staysPartial := func(id int, o *outlet) bool {
-		startWh := s.GetStartWh(int32(id))
-		return o.isEnergyPartial() && (startWh == nil || !o.meter.hasRegister || o.meter.registerWh < float64(*startWh))
-	}
-	if s.countOutlets(staysPartial) > 0 {
-		return
-	}
-	for _, o := range s.outlets[1:] {
-		if o.isEnergyPartial() {
-			o.meter.startWh, o.meter.hasSessionStart = float64(*s.GetStartWh(o.connector.ID)), true
-		}
-	}
+// GetEnergyWh returns that of the transaction.
+func (r *Register) GetEnergyWh() float64 {
+	return r.energyWh
 }
 
-func (o *outlet) isEnergyPartial() bool {
-	return o.connector.GetDemand() != connector.DemandNone && !o.meter.hasSessionStart
-}
-
-// Energy is the sum over a station's connectors.
-type Energy struct {
-	// SessionWh is what the present vehicles have had, and PreviousWh what the last ones had.
-	SessionWh, PreviousWh float64
-	// IsPartial is set if a session counts only from its first sample on this connection.
-	IsPartial bool
-}
-
-// SumEnergy returns the energy of the sessions.
-func (s *Station) SumEnergy() (sum Energy) {
-	s.addOutlets()
-	s.applyInheritedStarts()
-	for _, o := range s.outlets[1:] {
-		sum.SessionWh += o.meter.getEnergyWh() + o.earlierEnergyWh
-		sum.PreviousWh += o.previousEnergyWh
-		sum.IsPartial = sum.IsPartial || o.isEnergyPartial()
-	}
-	return sum
-}
-
-// SumRegisters returns the sum over the connectors, or the station's register if they have none.
-func (s *Station) SumRegisters() (sumWh float64) {
-	for id, o := range slices.Backward(s.outlets) {
-		if id > 0 || sumWh == 0 {
-			sumWh += o.meter.registerWh
-		}
-	}
-	return sumWh
+// GetCumulativeWh returns the register, also at a charger whose samples count from the start of the transaction.
+func (r *Register) GetCumulativeWh() float64 {
+	return r.startWh + r.energyWh
 }

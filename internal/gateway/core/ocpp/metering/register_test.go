@@ -34,7 +34,7 @@ var startedAt = time.Date(2030, time.March, 1, 12, 0, 0, 0, time.UTC)
 func newChargingStation() *metering.Station {
 	meters, connectors := metering.NewStation(connector.Config{Version: codec.Version16, OpenedAt: startedAt}, source{}, source{})
 	connectors.HandleStatus(startedAt, connector.Message{Report: &codec.Report{ConnectorID: "1", Status: "Charging"}, OccurredAt: startedAt})
-	meters.StartSession(1, 500_000)
+	meters.StartSession(startedAt, 1, 500_000)
 	return meters
 }
 

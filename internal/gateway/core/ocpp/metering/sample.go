@@ -69,11 +69,6 @@ func (p *phaseValues) addValue(phaseIndex int, value float64) {
 	p.hasPhases, p.hasTotal = p.hasPhases || phaseIndex != noPhase, p.hasTotal || phaseIndex == noPhase
 }
 
-func (p *phaseValues) setValue(phaseIndex int, value float64) {
-	p.values[phaseIndex] = 0
-	p.addValue(phaseIndex, value)
-}
-
 // getTotal returns the value without a phase, or else the sum of the phases.
 func (p *phaseValues) getTotal() (total float64, exists bool) {
 	if p.hasTotal {
@@ -118,9 +113,7 @@ type samples struct {
 	// isPeriodic is set if it has one with periodicContext, which is the default.
 	isPeriodic bool
 	// startRegisters has the energy registers with the context Transaction.Begin, and registers the others.
-	registers, startRegisters phaseValues
-	// isRegisterInexact is set if the register may be the building's, or is a sum of phases that may each repeat the total.
-	isRegisterInexact bool
+	registers, startRegisters registerValues
 	// stateOfChargePercent is 0 without one.
 	stateOfChargePercent int32
 	// problem describes a sample of the current or the power that cannot be read.
@@ -165,19 +158,15 @@ func (m *samples) addSample(s *sample) {
 		m.isPeriodic = m.isPeriodic || cmp.Or(s.Context, periodicContext) == periodicContext
 	case s.Measurand != "" && !isMeasurand("Energy.Active.Import.Register"):
 	case s.Context == "Transaction.Begin":
-		m.startRegisters.setValue(phaseIndex, value)
+		m.startRegisters.addSample(s.Location, phaseIndex, value)
 	default:
-		m.registers.setValue(phaseIndex, value)
-		m.isRegisterInexact = location == &m.load.inlet
+		m.registers.addSample(s.Location, phaseIndex, value)
 	}
 }
 
 // Values is the usable part of a list of meterValue: its newest load and register.
 type Values struct {
 	samples
-	// startWh is the register at the start of the transaction.
-	registerWh, startWh   float64
-	hasRegister, hasStart bool
 	// Timestamp is that of the last element, and loadTimestamp that of load.
 	Timestamp, loadTimestamp codec.Text
 }
@@ -200,18 +189,8 @@ func (m *Values) addValue(value *meterValue) {
 	added := &value.Samples
 	m.Timestamp, m.problem = value.Timestamp, cmp.Or(added.problem, m.problem)
 	m.stateOfChargePercent = cmp.Or(added.stateOfChargePercent, m.stateOfChargePercent)
-	if startWh, exists := added.startRegisters.getTotal(); exists {
-		m.startWh, m.hasStart = startWh, true
-	}
-	if added.registers != (phaseValues{}) {
-		// Some chargers send an element for each phase.
-		if added.registers.hasTotal || m.registers.hasTotal {
-			m.registers = phaseValues{}
-		}
-		m.registers.mergeValues(&added.registers)
-		m.registerWh, m.hasRegister = m.registers.getTotal()
-		m.isRegisterInexact = added.isRegisterInexact || !m.registers.hasTotal
-	}
+	m.startRegisters.addElement(&added.startRegisters)
+	m.registers.addElement(&added.registers)
 	if added.load == (load{}) {
 		return
 	}

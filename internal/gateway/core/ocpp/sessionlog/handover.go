@@ -10,7 +10,7 @@ import (
 
 // BuildHandover returns what the charger's next connection must know. The store gets each change of it, so no sample changes it.
 func (l *Log) BuildHandover() (handover []*chargerpb.OcppSessionRecord) {
-	if start := l.unassignedStart; start != nil {
+	for _, start := range l.unassignedStarts {
 		stored := &chargerpb.OcppSessionRecord{
 			Session: &chargerpb.Session{VehicleKey: start.VehicleKey}, TransactionId: start.TransactionID, StartDigest: start.Digest, TransactionStartedAt: start.OccurredAt.UnixMicro(),
 		}
@@ -25,11 +25,13 @@ func (l *Log) BuildHandover() (handover []*chargerpb.OcppSessionRecord) {
 		}
 		t := &r.transaction
 		stored := &chargerpb.OcppSessionRecord{OutletId: int32(id), Session: r.session.CloneVT(), EndedSessions: slices.Clone(r.ended), TransactionId: t.id}
+		stored.LocalTransactionId, stored.SharesMeter = t.localID, l.sharesMeter
 		if session := stored.Session; session != nil {
 			stored.StartDigest, stored.TransactionStartedAt, stored.IsUnplugged, stored.IsInterrupted = t.digest, t.startedAt.UnixMicro(), t.isUnplugged, t.isInterrupted
 			if r.isRunning() {
 				session.EnergyWh, session.SampledAt, session.StateOfChargePercent, session.StateOfChargeEnergyWh = t.earlierEnergyWh, stored.TransactionStartedAt, nil, 0
 				stored.StartWh = t.register.GetStartWh()
+				stored.IsStartSampled = stored.StartWh != nil && !t.register.HasStart()
 			} else {
 				stored.TransactionEndedAt = t.endedAt.UnixMicro()
 			}
@@ -39,29 +41,43 @@ func (l *Log) BuildHandover() (handover []*chargerpb.OcppSessionRecord) {
 	return handover
 }
 
+// RedateEarlyEvents precedes ApplyHandover if only the handover has shown how to read the charger's timestamps.
+func (l *Log) RedateEarlyEvents(convert func(receivedAt, timestamp time.Time) time.Time) {
+	for index := range l.earlyEvents {
+		if event := &l.earlyEvents[index]; !event.WrittenAt.IsZero() {
+			age := max(event.receivedAt.Sub(convert(event.receivedAt, event.WrittenAt)), 0)
+			event.OccurredAt, event.IsQueued = event.receivedAt.Add(-age), age > metering.MaxSampleAge
+		}
+	}
+}
+
 // ApplyHandover starts from what earlier connections have learned, and then applies the events of this one.
 func (l *Log) ApplyHandover(now time.Time, handover []*chargerpb.OcppSessionRecord) {
 	for _, stored := range handover {
 		var reading metering.Reading
-		if stored.StartWh != nil {
+		if stored.IsStartSampled {
+			reading.RegisterWh = new(float64(stored.GetStartWh()))
+		} else if stored.StartWh != nil {
 			reading.StartWh = new(float64(*stored.StartWh))
 		}
 		r := l.getRecord(stored.OutletId)
 		if r == nil {
-			l.unassignedStart = &Event{
+			l.unassignedStarts = append(l.unassignedStarts, &Event{
 				Kind: EventStart, TransactionID: stored.TransactionId, IsIDExact: true, Digest: stored.StartDigest,
 				OccurredAt: time.UnixMicro(stored.TransactionStartedAt), VehicleKey: stored.Session.GetVehicleKey(), Reading: reading,
-			}
+			})
 			continue
 		}
 		r.session, r.transaction = stored.Session.CloneVT(), transaction{
 			id: stored.TransactionId, digest: stored.StartDigest, earlierEnergyWh: stored.Session.GetEnergyWh(),
 			startedAt: time.UnixMicro(stored.TransactionStartedAt), isUnplugged: stored.IsUnplugged, isInterrupted: stored.IsInterrupted,
+			localID: stored.LocalTransactionId, isOnlyInherited: true, doubtEndsAt: now.Add(queueTimeout),
 		}
+		l.sharesMeter = l.sharesMeter || stored.SharesMeter
 		if stored.TransactionEndedAt != 0 {
 			r.transaction.endedAt, r.transaction.inheritedAt = time.UnixMicro(stored.TransactionEndedAt), now
 		}
-		r.transaction.register.Record(reading)
+		r.transaction.register.Record(reading, r.transaction.startedAt, l.maxWatts)
 		r.ended, r.closedAt = slices.Clone(stored.EndedSessions), now
 	}
 	l.hasHandover = true

@@ -36,6 +36,8 @@ const (
 	maxStartDelay = time.Minute
 	// maxClockError separates a transaction from the departure of the vehicle before it.
 	maxClockError = 2 * time.Second
+	// queueTimeout is the time within which a charger sends the next message of its queue.
+	queueTimeout = 30 * time.Second
 )
 
 // EventKind says what a message does to a transaction.
@@ -61,7 +63,9 @@ type Event struct {
 	TransactionID string
 	IsIDExact     bool
 	OccurredAt    time.Time
-	IsQueued      bool
+	// WrittenAt is as in a connector.Message. receivedAt is set while the event waits for the handover.
+	WrittenAt, receivedAt time.Time
+	IsQueued              bool
 	// Digest is the same for each repetition of the message.
 	Digest uint64
 	// VehicleKey is nil without a tag. NamesVehicle is set if it is the vehicle's own id, which replaces a driver's tag.
@@ -87,8 +91,11 @@ type Log struct {
 	resumeKey []byte
 	// starting is the record of the latest start, or nil.
 	starting *record
-	// unassignedStart is the latest start of OCPP 2.0.1 that did not name its EVSE, or nil.
-	unassignedStart *Event
+	// unassignedStarts are the starts of OCPP 2.0.1 that did not name their EVSEs, oldest first.
+	unassignedStarts []*Event
+	maxWatts         uint32
+	// sharesMeter is set once the sessions of one connector have raised the register of another.
+	sharesMeter bool
 }
 
 // record has the sessions of one connector.
@@ -107,8 +114,13 @@ type record struct {
 }
 
 type transaction struct {
-	id     string
-	digest uint64
+	// localID is the id that its samples have instead, and previousID that of the transaction before it. Each may be empty.
+	id, localID, previousID string
+	digest                  uint64
+	// isOnlyInherited is set while only the handover has shown it.
+	isOnlyInherited bool
+	// Before doubtEndsAt its end may wait in the charger's queue, which a sample without a transaction id may overtake.
+	doubtEndsAt time.Time
 	// earlierEnergyWh is what the session had before it.
 	earlierEnergyWh int64
 	register        metering.Register
@@ -128,6 +140,16 @@ func New(station *connector.Station) *Log {
 // SetResumeKey takes the hash of the tag under which the gateway restarts transactions.
 func (l *Log) SetResumeKey(key []byte) {
 	l.resumeKey = key
+}
+
+// SetMaxWatts takes the most that the station can draw, or 0 if that is unknown.
+func (l *Log) SetMaxWatts(maxWatts uint32) {
+	l.maxWatts = maxWatts
+}
+
+// IsKnownEmpty reports whether the device has had no session that a handover remembers.
+func (l *Log) IsKnownEmpty() bool {
+	return l.hasHandover && !slices.ContainsFunc(l.records, func(r *record) bool { return r.getLatestSession() != nil })
 }
 
 // PrefetchSessions only makes the next call faster.
@@ -167,7 +189,8 @@ func (r *record) hasDepartedBetweenTransactions(departedAt, nextStart time.Time)
 // repeats, so that only the handover can keep it. A repeated event changes nothing.
 func (l *Log) HandleEvent(now time.Time, event Event) (needsStorage bool) {
 	needsStorage = event.Kind == EventStart || event.Kind == EventEnd || event.VehicleKey != nil || event.Reading.StartWh != nil
-	if !l.hasHandover {
+	if event.Reading.IsFinal = event.Kind == EventEnd; !l.hasHandover {
+		event.receivedAt = now
 		l.deferEvent(event)
 		return needsStorage
 	}
@@ -187,25 +210,25 @@ func (l *Log) applyEvent(now time.Time, event Event) (isOrigin bool) {
 	}
 	id := l.findConnectorID(&event)
 	r := l.getRecord(id)
+	startIndex := slices.IndexFunc(l.unassignedStarts, func(start *Event) bool { return start.TransactionID == event.TransactionID })
 	if r == nil {
-		if event.Kind == EventStart {
-			l.starting, l.unassignedStart = nil, &event
-		} else if start := l.unassignedStart; start != nil && start.TransactionID == event.TransactionID && start.VehicleKey == nil {
-			start.VehicleKey = event.VehicleKey
-		}
+		l.recordUnassigned(startIndex, &event)
 		return false
 	}
-	if start := l.unassignedStart; start != nil && start.TransactionID != "" && start.TransactionID == event.TransactionID {
-		l.unassignedStart = nil
+	if r.isOfEarlierTransaction(&event) || r.isRunning() && event.Kind == EventSamples && event.TransactionID == "" && now.Before(r.transaction.doubtEndsAt) {
+		return false
+	}
+	if startIndex >= 0 && event.TransactionID != "" {
+		start := l.unassignedStarts[startIndex]
+		l.unassignedStarts = slices.Delete(l.unassignedStarts, startIndex, startIndex+1)
 		r.startTransaction(now, start)
-		r.recordRegister(start)
+		r.recordRegister(start, l.maxWatts)
 		r.recordVehicle(start)
 		isOrigin = true
 	}
 	if r.isRunning() && r.transaction.id == "" && event.Kind == EventSamples {
-		r.transaction.id = event.TransactionID // The store may have missed the reply to its start.
+		r.transaction.recordID(now, &event)
 	}
-	isOfOther := event.IsIDExact && event.TransactionID != "" && event.TransactionID != r.transaction.id
 	switch {
 	case event.Kind == EventStart:
 		// Step closes no session while the charger's queue drains, so a departure from that queue takes effect here.
@@ -216,24 +239,43 @@ func (l *Log) applyEvent(now time.Time, event Event) (isOrigin bool) {
 		r.startTransaction(now, &event)
 	case event.Kind == EventNeeds && (r.session == nil || r.isOverdue()):
 		r.pendingNeeds = &event
-	case isOfOther, (!r.isRunning() || r.isOverdue()) && event.Kind == EventSamples && event.TransactionID != "" && event.TransactionID != r.transaction.id && l.station.GetConnector(id).IsRunning():
+	case r.isOfLaterTransaction(&event),
+		(!r.isRunning() || r.isOverdue()) && event.Kind == EventSamples && event.TransactionID != "" && !r.transaction.hasID(event.TransactionID) && l.station.GetConnector(id).IsRunning():
 		// Its start has reached no owner, so its energy counts from here.
 		r.closeSession(now, event.OccurredAt)
 		r.startTransaction(now, &event)
 		r.session.StartedAt = 0
 	}
-	lacksOrigin := r.transaction.register.GetStartWh() == nil
-	r.recordRegister(&event)
+	if r.isRunning() {
+		r.transaction.recordID(now, &event)
+	}
+	previousOrigin := r.transaction.register.GetStartWh()
+	r.recordRegister(&event, l.maxWatts)
 	if r.isRunning() || r.session != nil && event.Kind == EventNeeds {
 		r.recordVehicle(&event)
 	}
 	if event.Kind == EventEnd && r.isRunning() {
 		r.transaction.endedAt, r.transaction.isUnplugged = event.OccurredAt, event.IsUnplugged
-		if r.isOverdue() {
+		if l.recordStartRegister(r); r.isOverdue() {
 			r.closeSession(now, event.OccurredAt)
 		}
 	}
-	return isOrigin || lacksOrigin && r.transaction.register.GetStartWh() != nil
+	l.recordStartRegister(r)
+	origin := r.transaction.register.GetStartWh()
+	return isOrigin || origin != nil && (previousOrigin == nil || *origin != *previousOrigin)
+}
+
+// recordUnassigned takes an event without a connector. startIndex is that of its transaction in unassignedStarts, or -1.
+func (l *Log) recordUnassigned(startIndex int, event *Event) {
+	switch starts := l.unassignedStarts; {
+	case startIndex < 0 && event.Kind == EventStart:
+		l.starting, l.unassignedStarts = nil, append(l.unassignedStarts[max(len(starts)+1-topology.MaxConnectorCount, 0):], event)
+	case startIndex < 0:
+	case event.Kind == EventEnd:
+		l.unassignedStarts = slices.Delete(starts, startIndex, startIndex+1)
+	case starts[startIndex].VehicleKey == nil:
+		starts[startIndex].VehicleKey = event.VehicleKey
+	}
 }
 
 func (l *Log) deferEvent(event Event) {
@@ -250,27 +292,6 @@ func (l *Log) deferEvent(event Event) {
 	}
 }
 
-// findConnectorID returns 0 if it is unknown. Only a transaction's first message must name its connector.
-func (l *Log) findConnectorID(event *Event) int32 {
-	if event.ConnectorID != 0 || event.TransactionID == "" {
-		return event.ConnectorID
-	}
-	if id := slices.IndexFunc(l.records, func(r *record) bool { return r.transaction.id == event.TransactionID }); id > 0 || event.IsIDExact {
-		return int32(max(id, 0))
-	}
-	// The reply to its start may have been lost with an earlier connection.
-	var found, candidateCount int32
-	for id, r := range l.records {
-		if r.isRunning() && (r.transaction.id == "" || l.station.GetHighestID() <= 1) {
-			found, candidateCount = int32(id), candidateCount+1
-		}
-	}
-	if candidateCount != 1 {
-		return 0
-	}
-	return found
-}
-
 // startTransaction continues the session if its vehicle has stayed, and otherwise begins the next.
 func (r *record) startTransaction(now time.Time, start *Event) {
 	t := &r.transaction
@@ -283,7 +304,7 @@ func (r *record) startTransaction(now time.Time, start *Event) {
 		r.closeSession(now, start.OccurredAt)
 		r.session = &chargerpb.Session{Id: r.deriveSessionID(start.Digest), StartedAt: start.OccurredAt.UnixMicro(), SampledAt: start.OccurredAt.UnixMicro()}
 	}
-	*t = transaction{id: start.TransactionID, digest: start.Digest, earlierEnergyWh: r.session.EnergyWh, startedAt: start.OccurredAt}
+	*t = transaction{id: start.TransactionID, previousID: t.id, digest: start.Digest, earlierEnergyWh: r.session.EnergyWh, startedAt: start.OccurredAt}
 	if r.vacantSince = (time.Time{}); r.pendingNeeds != nil {
 		r.recordVehicle(r.pendingNeeds)
 		r.pendingNeeds = nil
@@ -304,14 +325,14 @@ func (r *record) getLastEnded() *chargerpb.Session {
 	return r.ended[len(r.ended)-1]
 }
 
-func (r *record) recordRegister(event *Event) {
+func (r *record) recordRegister(event *Event, maxWatts uint32) {
 	t, reading := &r.transaction, event.Reading
 	registerWh := reading.RegisterWh
 	if registerWh == nil && event.Kind == EventStart {
 		registerWh = reading.StartWh
 	}
 	if r.isRunning() {
-		t.register.Record(reading)
+		t.register.Record(reading, event.OccurredAt, maxWatts)
 		if registerWh != nil {
 			r.session.EnergyWh = max(r.session.EnergyWh, t.earlierEnergyWh+int64(t.register.GetEnergyWh()))
 			r.session.SampledAt = max(r.session.SampledAt, event.OccurredAt.UnixMicro())
@@ -345,6 +366,7 @@ func (r *record) closeSession(now, leftAt time.Time) {
 	if session == nil {
 		return
 	}
+	session.LacksFinalReading = r.isRunning()
 	if t.isUnplugged && !t.isInterrupted || !t.endedAt.IsZero() && leftAt.Before(t.endedAt) {
 		leftAt = t.endedAt
 	}
@@ -374,6 +396,9 @@ func (l *Log) Step(now time.Time, hasBacklog bool, deadlines *timer.Timer) (hasC
 			r.pendingNeeds = nil
 		}
 		t, departedAt := &r.transaction, c.GetDepartureTime()
+		if hasBacklog {
+			t.doubtEndsAt = now.Add(queueTimeout)
+		}
 		switch {
 		case r.session == nil, r.isOverdue():
 		case !r.isRunning():
@@ -402,7 +427,7 @@ func (l *Log) FillConnector(report *chargerpb.Connector) (isKnown bool) {
 		if report.Session, report.EndedSessions = r.session.CloneVT(), r.ended; r.isOverdue() {
 			report.Session, report.EndedSessions = nil, appendEnded(r.ended, report.Session)
 		}
-		if report.RegisterWh = r.registerWh; r.registerWh != nil {
+		if report.HasStartRegisters, report.RegisterWh = true, r.registerWh; r.registerWh != nil {
 			report.RegisterSampledAt = r.registerSampledAt.UnixMicro()
 		}
 		return l.hasHandover

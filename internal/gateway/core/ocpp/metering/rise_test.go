@@ -1,0 +1,30 @@
+package metering_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/metering"
+)
+
+func TestRiseAboveThePowerOfTheStationNeedsAConfirmation(t *testing.T) {
+	for name, test := range map[string]struct {
+		// The readings are a minute apart, and both lists are above a start of 5 MWh.
+		risesWh, expectedWh []float64
+	}{
+		"within the power":     {[]float64{300, 600}, []float64{300, 600}},
+		"one wrong sample":     {[]float64{50_000, 600, 50_000}, []float64{0, 600, 600}},
+		"confirmed":            {[]float64{20_000, 40_000, 60_000}, []float64{0, 40_000, 60_000}},
+		"above every battery":  {[]float64{2e6, 3e6, 900}, []float64{0, 0, 900}},
+		"register that stalls": {[]float64{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 4400}, []float64{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 4400}},
+	} {
+		var register metering.Register
+		register.Record(metering.Reading{StartWh: new(5e6)}, startedAt, 22_000)
+		for index, riseWh := range test.risesWh {
+			register.Record(metering.Reading{RegisterWh: new(5e6 + riseWh)}, startedAt.Add(time.Duration(index+1)*time.Minute), 22_000)
+			require.InDelta(t, test.expectedWh[index], register.GetEnergyWh(), 0, "%s, reading %d", name, index)
+		}
+	}
+}

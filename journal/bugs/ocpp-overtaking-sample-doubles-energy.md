@@ -1,0 +1,5 @@
+# A sample that overtook the charger's queue doubled energy
+
+- **Found by** an independent test on real processes, run by a model.
+- **Test:** `gateway-overtaking-sample-doubles-energy` in `test/cases`.
+- [One account](ocpp-register-counts-any-value.md) has the cause, the fix, its Go test and its cost.
