@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/common/token"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
@@ -43,8 +44,8 @@ func TestClusterStatusNamesEveryNodeThatIsDown(t *testing.T) {
 	controllers, gateways := c.GetNodes(localcluster.RoleController), c.GetNodes(localcluster.RoleGateway)
 	status := c.waitForProblems()
 	assert.Len(t, status.Gateways, len(gateways))
-	assert.Equal(t, []client.NodeStatus{{Name: "api-1", Reachable: true, Version: 5}}, status.APIs)
-	assert.EqualValues(t, 5, status.ClusterVersion)
+	assert.Equal(t, []client.NodeStatus{{Name: "api-1", Reachable: true, Version: wire.Version}}, status.APIs)
+	assert.Equal(t, wire.Version, status.ClusterVersion)
 	assert.Contains(t, c.runRefusedCLI("cluster forget gateway-1"), "is running")
 	waitUntil(t, func() error {
 		var backup strings.Builder
