@@ -42,6 +42,7 @@ func (n *Node) NewGRPCServer(allowed ...pki.Role) *Server {
 	return &Server{streams: streams, calls: grpc.NewServer(
 		grpc.Creds(n.newTransportCredentials(func() *tls.Config { return n.Credentials.ServerConfig(allowed...) }, streams)),
 		grpc.InTapHandle(n.siteQuotas.admitCall),
+		grpc.StreamInterceptor(interceptSiteStream),
 		grpc.UnaryInterceptor(newResponseInterceptor()),
 		grpc.ForceServerCodecV2(codec{}),
 		grpc.MaxRecvMsgSize(stream.MaxMessageBytes),

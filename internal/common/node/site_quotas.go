@@ -6,8 +6,10 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
@@ -25,6 +27,9 @@ const (
 	// siteReadBytesPerSecond is above what the handlers admit. The connections take turns, so large answers to queries starve no session.
 	siteReadBytesPerSecond = 1 << 20
 	siteReadBurstBytes     = 128 << 20
+	// siteRequestTimeout ends a gRPC call, unless it streams its response and its request has arrived. With the
+	// read rate, it bounds the incomplete requests of a depot. A working site ends its own calls after 5 s.
+	siteRequestTimeout = 30 * time.Second
 )
 
 type siteQuota struct {
@@ -84,7 +89,34 @@ func (t *siteQuotaTable) admitCall(ctx context.Context, _ *tap.Info) (context.Co
 		defer t.mutex.Unlock()
 		quota.callCount--
 	})
-	return ctx, nil
+	return startSiteRequestTimeout(ctx), nil
+}
+
+type siteRequestTimeoutKey struct{}
+
+func startSiteRequestTimeout(ctx context.Context) context.Context {
+	ctx, cancel := context.WithCancel(ctx)
+	timeout := time.AfterFunc(siteRequestTimeout, cancel)
+	context.AfterFunc(ctx, func() { timeout.Stop() })
+	return context.WithValue(ctx, siteRequestTimeoutKey{}, timeout)
+}
+
+// interceptSiteStream lets a call with a streamed response outlast siteRequestTimeout once it has its request.
+func interceptSiteStream(service any, call grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	if timeout, isSite := call.Context().Value(siteRequestTimeoutKey{}).(*time.Timer); isSite && !info.IsClientStream {
+		call = siteStream{call, timeout}
+	}
+	return handler(service, call)
+}
+
+type siteStream struct {
+	grpc.ServerStream
+	timeout *time.Timer
+}
+
+func (s siteStream) RecvMsg(message any) error {
+	defer s.timeout.Stop()
+	return s.ServerStream.RecvMsg(message)
 }
 
 // siteConnection reads at its depot's rate. The end of ctx closes its socket.

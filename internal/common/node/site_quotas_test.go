@@ -12,7 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
+	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/pki/pkitest"
@@ -128,4 +131,52 @@ func TestSiteConnectionsShareTheirReadRate(t *testing.T) {
 		}
 		assert.InDelta(t, 3, time.Since(start).Seconds(), 0.01)
 	})
+}
+
+// watchingServer keeps each call of WatchDirectory open until its context ends.
+type watchingServer struct{ rpc.UnimplementedStoreServer }
+
+func (watchingServer) WatchDirectory(_ *wire.WatchDirectoryRequest, call rpc.Store_WatchDirectoryServer) error {
+	<-call.Context().Done()
+	return call.Context().Err()
+}
+
+func TestSiteCallEndsUnlessItsRequestArrives(t *testing.T) {
+	for _, test := range []struct {
+		method           string
+		sendsRequest     bool
+		expectedDuration time.Duration
+	}{
+		{rpc.Store_ListSites_FullMethodName, false, siteRequestTimeout},
+		{rpc.Store_WatchDirectory_FullMethodName, false, siteRequestTimeout},
+		{rpc.Store_WatchDirectory_FullMethodName, true, time.Hour},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var table siteQuotaTable
+			listener, caller := bufconn.Listen(1<<16), pki.Peer{Role: pki.RoleSite, DepotID: "north"}
+			admit := func(ctx context.Context, info *tap.Info) (context.Context, error) {
+				return table.admitCall(context.WithValue(ctx, localPeerKey{}, caller), info)
+			}
+			server := grpc.NewServer(grpc.InTapHandle(admit), grpc.StreamInterceptor(interceptSiteStream))
+			rpc.RegisterStoreServer(server, watchingServer{})
+			go func() { _ = server.Serve(listener) }()
+			defer server.Stop()
+			client, err := grpc.NewClient("passthrough:///store", grpc.WithTransportCredentials(insecure.NewCredentials()),
+				grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }))
+			require.NoError(t, err)
+			defer client.Close()
+
+			start := time.Now()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+			defer cancel()
+			call, err := client.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, test.method)
+			require.NoError(t, err)
+			if test.sendsRequest {
+				require.NoError(t, call.SendMsg(&wire.WatchDirectoryRequest{}))
+				require.NoError(t, call.CloseSend())
+			}
+			require.Error(t, call.RecvMsg(&wire.DirectoryUpdate{}))
+			assert.Equal(t, test.expectedDuration, time.Since(start), "%+v", test)
+		})
+	}
 }
