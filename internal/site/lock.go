@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -24,6 +25,10 @@ type Lock struct {
 // AcquireLock fails at once if another process holds the lock in directory. The file
 // has a random value, so that the id outlasts a reboot and differs between machines.
 func AcquireLock(directory string) (*Lock, error) {
+	return acquireLock(directory, os.DirFS("/sys/class/net"))
+}
+
+func acquireLock(directory string, devices fs.FS) (*Lock, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -35,6 +40,9 @@ func AcquireLock(directory string) (*Lock, error) {
 		err = fmt.Errorf("another site process holds %s", file.Name())
 	}
 	lock := &Lock{file: file}
+	if err == nil {
+		err = renewClonedLock(file, devices)
+	}
 	if err == nil {
 		lock.id, err = readLockID(file)
 	}

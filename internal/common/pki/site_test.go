@@ -2,12 +2,15 @@ package pki
 
 import (
 	"crypto/tls"
+	"errors"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 func issueSite(t testing.TB, authority *Authority, depotID string) *Credentials {
@@ -60,6 +63,25 @@ func TestOnlyItsOwnChargersAcceptASite(t *testing.T) {
 		_, err := connect(t, pair[0], pair[1])
 		assert.ErrorContains(t, err, "certificate is valid for site-north.site.ampgrant", name)
 	}
+}
+
+// The charger reaches only the thief, and sees what it would see of its real site in an outage.
+func TestChargerRefusesARevokedSite(t *testing.T) {
+	authority := newTestAuthority(t)
+	stolen, store := issueSite(t, authority, "north"), issueNode(t, authority, RoleStore)
+	keyID := stolen.GetKeyID()
+	store.SetRevokedKeys([][]byte{keyID[:]})
+	_, err := connect(t, stolen.ClientConfig(RoleStore), store.ServerConfig(RoleSite))
+	require.ErrorContains(t, err, "revoked")
+	config := newChargerConfig(t, authority, "c1")
+	RequireSite(config, "site-north")
+
+	var failure error
+	if _, err := connect(t, config, stolen.ServerConfig(RoleCharger)); err == nil {
+		failure = errors.New("the charger accepts the revoked site")
+	}
+
+	knownbug.ExpectFailure(t, "revoked-site-stays-trusted", "accepts the revoked site", failure)
 }
 
 func TestSiteSharesNoSecret(t *testing.T) {
