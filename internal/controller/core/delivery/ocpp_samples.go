@@ -11,6 +11,8 @@ import (
 const (
 	// sampleTimeout is above twice the usual sample interval of a minute.
 	sampleTimeout = 150 * time.Second
+	// maxStatusGap is the gateway's idle timeout. A longer gap is a pause of the gateway, which has read no sample meanwhile.
+	maxStatusGap = time.Minute
 	// idleSampleLifetime is how long the sample of a charger without a transaction is reported.
 	idleSampleLifetime = time.Minute
 )
@@ -80,7 +82,7 @@ func (o *ocpp) checkSampleInterval(previous *chargerpb.Status) {
 	case reported.MeasuredAmps != nil && reported.MeasuredAt > s.clock:
 		s.unsampledDuration, lacksSamples = 0, lacksSamples && reported.MeasuredAt-s.clock > sampleTimeout.Microseconds()
 	case reported.IsCharging && previous.GetOcpp().GetIsCharging() && !reported.Handover.GetHasBacklog():
-		s.unsampledDuration += time.Duration(o.status.Clock-previous.Clock) * time.Microsecond
+		s.unsampledDuration += min(time.Duration(o.status.Clock-previous.Clock)*time.Microsecond, maxStatusGap)
 		lacksSamples = lacksSamples || s.unsampledDuration > sampleTimeout
 	}
 	if lacksSamples != o.deviceState.LacksSamples {

@@ -493,6 +493,18 @@ func TestTrustedChargerThatChargesWithoutSamplesCountsAtItsHardwareMaximum(t *te
 	require.True(t, f.getEnforcement(rule).Enforced)
 }
 
+func TestPauseOfTheGatewayWithdrawsNoTrust(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a")
+	sampledAt := int64(f.readStoreClock())
+	f.devices["a"].changeStatus = func(status *chargerpb.Status) {
+		status.Ocpp.IsCharging, status.Ocpp.MeasuredAmps, status.Ocpp.MeasuredAt = true, new(int32(6)), sampledAt
+	}
+	f.runStations(10 * time.Second)
+	f.run(3 * time.Minute)
+	f.runStations(time.Second)
+	require.Empty(t, f.getReport("a").UncontrolledReason)
+}
+
 func TestDelayedSampleFromAnEarlierConnectionIsNoOverdraw(t *testing.T) {
 	for delay, isOverdrawing := range map[time.Duration]bool{0: true, 50 * time.Second: false} {
 		f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a")
