@@ -144,8 +144,12 @@ func (r ocppRouter) IsDeviceExpected(peer pki.Peer) bool {
 }
 
 func (r ocppRouter) Attach(peer pki.Peer, session *ocppserver.Connection) routing.ConnectionID {
+	return r.addConnection(peer, ocppTransport{session})
+}
+
+func (r ocppRouter) addConnection(peer pki.Peer, frames transport) routing.ConnectionID {
 	g := r.gateway
-	added := &connection{transport: ocppTransport{session}}
+	added := &connection{transport: frames}
 	g.mutex.Lock()
 	defer g.unlockAndSignal()
 	g.addConnectionLocked(added, peer, g.router.ConnectLocal)

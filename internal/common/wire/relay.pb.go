@@ -414,7 +414,7 @@ type Claim struct {
 	ChargerIds []string               `protobuf:"bytes,3,rep,name=charger_ids,json=chargerIds,proto3" json:"charger_ids,omitempty"`
 	// The epoch has ended; charger_ids is empty.
 	Released bool `protobuf:"varint,4,opt,name=released,proto3" json:"released,omitempty"`
-	// For each OCPP charger that had a device when the claim was made, and each charger with a retired one.
+	// For each OCPP charger that was planned or had a device when the claim was made, and each charger with a retired one.
 	Devices []*ClaimedDevices `protobuf:"bytes,5,rep,name=devices,proto3" json:"devices,omitempty"`
 	// Identifies charger_ids and devices. A gateway keeps its routes across claims with the same digest. It may be empty.
 	Digest []byte `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"`
@@ -510,8 +510,10 @@ type ClaimedDevices struct {
 	// Empty if none is bound.
 	DeviceId         []byte   `protobuf:"bytes,2,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
 	RetiredDeviceIds [][]byte `protobuf:"bytes,3,rep,name=retired_device_ids,json=retiredDeviceIds,proto3" json:"retired_device_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The store counts this OCPP charger as 0 A, so a gateway accepts no upgrade of it until a claim lacks this field (S20).
+	IsPlanned     bool `protobuf:"varint,4,opt,name=is_planned,json=isPlanned,proto3" json:"is_planned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClaimedDevices) Reset() {
@@ -563,6 +565,13 @@ func (x *ClaimedDevices) GetRetiredDeviceIds() [][]byte {
 		return x.RetiredDeviceIds
 	}
 	return nil
+}
+
+func (x *ClaimedDevices) GetIsPlanned() bool {
+	if x != nil {
+		return x.IsPlanned
+	}
+	return false
 }
 
 // Delivery supersedes any unsent delivery for the same connection.
@@ -682,12 +691,14 @@ const file_ampgrant_wire_v1_relay_proto_rawDesc = "" +
 	"\breleased\x18\x04 \x01(\bR\breleased\x12:\n" +
 	"\adevices\x18\x05 \x03(\v2 .ampgrant.wire.v1.ClaimedDevicesR\adevices\x12\x16\n" +
 	"\x06digest\x18\x06 \x01(\fR\x06digest\x12%\n" +
-	"\x0eomits_chargers\x18\a \x01(\bR\romitsChargers\"z\n" +
+	"\x0eomits_chargers\x18\a \x01(\bR\romitsChargers\"\x99\x01\n" +
 	"\x0eClaimedDevices\x12\x1d\n" +
 	"\n" +
 	"charger_id\x18\x01 \x01(\tR\tchargerId\x12\x1b\n" +
 	"\tdevice_id\x18\x02 \x01(\fR\bdeviceId\x12,\n" +
-	"\x12retired_device_ids\x18\x03 \x03(\fR\x10retiredDeviceIds\"\xab\x01\n" +
+	"\x12retired_device_ids\x18\x03 \x03(\fR\x10retiredDeviceIds\x12\x1d\n" +
+	"\n" +
+	"is_planned\x18\x04 \x01(\bR\tisPlanned\"\xab\x01\n" +
 	"\bDelivery\x12#\n" +
 	"\rconnection_id\x18\x01 \x01(\x04R\fconnectionId\x12*\n" +
 	"\x04lane\x18\x02 \x01(\x0e2\x16.ampgrant.wire.v1.LaneR\x04lane\x123\n" +

@@ -199,6 +199,7 @@ func (m *ClaimedDevices) CloneVT() *ClaimedDevices {
 	}
 	r := new(ClaimedDevices)
 	r.ChargerId = m.ChargerId
+	r.IsPlanned = m.IsPlanned
 	if rhs := m.DeviceId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -538,6 +539,9 @@ func (this *ClaimedDevices) EqualVT(that *ClaimedDevices) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.IsPlanned != that.IsPlanned {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1056,6 +1060,16 @@ func (m *ClaimedDevices) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsPlanned {
+		i--
+		if m.IsPlanned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.RetiredDeviceIds) > 0 {
 		for iNdEx := len(m.RetiredDeviceIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.RetiredDeviceIds[iNdEx])
@@ -1389,6 +1403,9 @@ func (m *ClaimedDevices) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsPlanned {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2714,6 +2731,26 @@ func (m *ClaimedDevices) UnmarshalVT(dAtA []byte) error {
 			m.RetiredDeviceIds = append(m.RetiredDeviceIds, make([]byte, postIndex-iNdEx))
 			copy(m.RetiredDeviceIds[len(m.RetiredDeviceIds)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPlanned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPlanned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -29,6 +29,8 @@ type Router interface {
 	IsIsolated() bool
 	// IsDeviceExpected is false if the owner may refuse peer, as far as its claim shows.
 	IsDeviceExpected(peer pki.Peer) bool
+	// BindPlannedCharger returns an error while the store counts peer as 0 A. It waits briefly for the owner to change that.
+	BindPlannedCharger(ctx context.Context, peer pki.Peer) error
 	// Attach adds an authenticated connection. The router then passes it frames with
 	// Deliver, and ends it with Close.
 	Attach(peer pki.Peer, connection *Connection) routing.ConnectionID

@@ -55,7 +55,10 @@ func (s *Server) upgrade(writer http.ResponseWriter, request *http.Request) {
 		http.Error(writer, err.Error(), http.StatusUnauthorized)
 		return
 	}
-	if err := cmp.Or(err, s.CheckAvailability()); err != nil {
+	if err = cmp.Or(err, s.CheckAvailability()); err == nil {
+		err = s.router.BindPlannedCharger(request.Context(), peer)
+	}
+	if err != nil {
 		s.node.LogHandshakeFailure(request.RemoteAddr, err)
 		s.setRetryAfter(writer.Header())
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)

@@ -45,8 +45,8 @@ func (c *Charger) Bind(deviceID []byte) (isFirstDevice bool, err error) {
 
 // GetClaimedDevices returns what a gateway needs to predict Bind for an OCPP device, or nil.
 func (c *Charger) GetClaimedDevices() *wire.ClaimedDevices {
-	if b := &c.binding; len(b.retiredDeviceIDs) > 0 || c.config.OCPP != nil && len(b.deviceID) > 0 {
-		return &wire.ClaimedDevices{ChargerId: c.config.ID, DeviceId: b.deviceID, RetiredDeviceIds: b.retiredDeviceIDs}
+	if b := &c.binding; len(b.retiredDeviceIDs) > 0 || c.config.OCPP != nil && len(b.deviceID) > 0 || c.IsStoredAsPlanned() {
+		return &wire.ClaimedDevices{ChargerId: c.config.ID, DeviceId: b.deviceID, RetiredDeviceIds: b.retiredDeviceIDs, IsPlanned: c.IsStoredAsPlanned()}
 	}
 	return nil
 }

@@ -8,6 +8,11 @@ func (c *Charger) IsPlanned() bool {
 	return c.config.IsPlanned && len(c.binding.deviceID) == 0 && len(c.binding.retiredDeviceIDs) == 0
 }
 
+// IsStoredAsPlanned reports whether a successor could count an OCPP charger as 0 A, because the store lacks its first device.
+func (c *Charger) IsStoredAsPlanned() bool {
+	return c.config.IsPlanned && c.config.OCPP != nil && !c.binding.isStored && len(c.binding.retiredDeviceIDs) == 0
+}
+
 // EndPlanning counts a planned OCPP charger like any new one once a device has connected. It precedes the write of that binding.
 func (c *Charger) EndPlanning(now unit.Instant) (hasRisen bool) {
 	config, isNewDevice := c.config, len(c.binding.deviceID) > 0 && !c.binding.isStored

@@ -1,6 +1,7 @@
 package reconciler
 
 import (
+	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -16,14 +17,19 @@ const minClaimInterval = 5 * time.Second
 type claimRenewal struct {
 	isNeeded   bool
 	earliestAt unit.Instant
+	// planned lists the chargers that the claim marks as planned.
+	planned []Handle
 }
 
 func (r *Reconciler) buildClaim(epoch uint64) {
 	r.claim, r.claimRenewal.isNeeded = &wire.Claim{DepotId: r.depotID, Epoch: epoch, ChargerIds: make([]string, len(r.chargers))}, false
+	r.claimRenewal.planned = nil
 	for index := range r.chargers {
 		r.claim.ChargerIds[index] = r.layout.Chargers[index].ID
 		if devices := r.authority.GetCharger(index).GetClaimedDevices(); devices != nil {
-			r.claim.Devices = append(r.claim.Devices, devices)
+			if r.claim.Devices = append(r.claim.Devices, devices); devices.IsPlanned {
+				r.claimRenewal.planned = append(r.claimRenewal.planned, r.chargers[index].handle)
+			}
 		}
 	}
 	r.claim.SetDigest()
@@ -31,8 +37,12 @@ func (r *Reconciler) buildClaim(epoch uint64) {
 
 // RenewClaim adds the latest bindings to the result of GetClaim, under the same epoch. It returns when it must be called again.
 func (r *Reconciler) RenewClaim(now unit.Instant) (isRenewed bool, deadline unit.Instant) {
+	isStored := func(handle Handle) bool { return !r.authority.GetCharger(r.handles[handle]).IsStoredAsPlanned() }
 	switch {
-	case !r.claimRenewal.isNeeded || r.failure != nil:
+	case r.failure != nil:
+		return false, unit.DistantFuture
+	case slices.ContainsFunc(r.claimRenewal.planned, isStored): // Its upgrade waits for this claim.
+	case !r.claimRenewal.isNeeded:
 		return false, unit.DistantFuture
 	case now < r.claimRenewal.earliestAt:
 		return false, r.claimRenewal.earliestAt

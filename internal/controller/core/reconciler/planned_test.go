@@ -52,6 +52,25 @@ func TestFirstConnectionEndsPlanning(t *testing.T) {
 	}
 }
 
+func TestClaimMarksAPlannedChargerUntilItsBindingIsStored(t *testing.T) {
+	f := newPlannedFixture(t)
+	isMarked := func() bool {
+		f.owner.RenewClaim(f.now)
+		return f.owner.GetClaim().Devices[0].IsPlanned
+	}
+	require.True(t, isMarked())
+	f.dropsWrites = true
+	_, err := f.owner.Attach("new", []byte("new"))
+	require.NoError(t, err)
+	f.run(time.Second)
+	require.True(t, isMarked(), "the store lacks the binding")
+
+	f.dropsWrites = false
+	f.owner.HandleStreamReset()
+	f.run(time.Second)
+	require.False(t, isMarked())
+}
+
 func TestRestoreCountsAPlannedChargerUntilItIsIsolated(t *testing.T) {
 	f := newPlannedFixture(t)
 	f.restore()

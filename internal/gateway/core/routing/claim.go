@@ -95,6 +95,12 @@ func (r *Router) IsDeviceExpected(chargerID string, deviceID []byte) bool {
 	})
 }
 
+// IsPlanned reports whether a claim, which may be suspended, says that the store counts chargerID as 0 A (S20).
+func (r *Router) IsPlanned(chargerID string) bool {
+	owner := r.claimsByCharger[chargerID]
+	return owner != nil && slices.ContainsFunc(owner.devices, func(known *wire.ClaimedDevices) bool { return known.IsPlanned && known.ChargerId == chargerID })
+}
+
 // suspendClaim detaches the connections that suspended routes.
 func (r *Router) suspendClaim(suspended *listing) {
 	suspended.stream = nil
