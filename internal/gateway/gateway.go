@@ -122,7 +122,9 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer g.sockets.Close()
-	g.openLocalRelay = config.OpenLocalRelay
+	if g.openLocalRelay = config.OpenLocalRelay; g.openLocalRelay != nil {
+		g.router.SetSite()
+	}
 	if g.standby, err = listenForStandby(g, config.Listener, config.FailureDomain); err != nil {
 		return err
 	}

@@ -12,6 +12,8 @@ type directory struct {
 	// depots is nil until the first SetDirectory.
 	depots  map[string]*wire.DepotEntry
 	isFresh bool
+	// isOfSite is set in a site node, whose directory lacks all other depots.
+	isOfSite bool
 	// liveControllers send requests to the store's leader. drainingControllers are
 	// stopping, or reach no gateway.
 	liveControllers, drainingControllers []string
@@ -73,6 +75,11 @@ func (r *Router) SetDirectory(message *wire.Directory) {
 	}
 }
 
+// SetSite makes the router that of a site node. It sends a charger that is not in its depot to the central gateways, instead of refusing it.
+func (r *Router) SetSite() {
+	r.directory.isOfSite = true
+}
+
 // SetLiveControllers takes and retains DirectoryUpdate.live_controllers.
 func (r *Router) SetLiveControllers(names []string) {
 	r.directory.liveControllers = names
@@ -116,7 +123,7 @@ func (r *Router) getUnclaimedReachability() reachability {
 		current := r.getDepotReachability(depotID)
 		worst, hasSite = max(worst, current), hasSite || current == ownerSite
 	}
-	if worst == ownerAbsent && hasSite {
+	if worst == ownerAbsent && hasSite || worst == ownerUndefined && r.directory.isOfSite {
 		return ownerAbsentOrSite
 	}
 	return worst

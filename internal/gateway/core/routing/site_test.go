@@ -68,3 +68,15 @@ func TestChargerStaysOnceACentralOwnerHasClaimedItAgain(t *testing.T) {
 
 	require.Equal(t, 1, h.GetConnectionCount())
 }
+
+func TestSiteSendsAChargerOfAnotherDepotToTheCentralGateways(t *testing.T) {
+	h := newHarness(t)
+	h.SetSite()
+	h.SetDirectory(&wire.Directory{})
+	h.sendClaim(h.openStream(), "north", 7, "own")
+	h.connectCharger("moved")
+
+	h.advanceTime(routing.UnclaimedTimeout + 2*sweepSlack)
+
+	require.EqualValues(t, 1, h.GetCounters().Closes[routing.ReasonSiteOwned])
+}
