@@ -148,7 +148,7 @@ var directedMutations = []directedMutation{
 	{selectSequence("dead connections at a restore"), mutation{"O6 a connection from before a restore ends the doubt about the profiles", []edit{
 		{"internal/controller/core/delivery/ocpp_trust.go", "knownEpoch < stored.ProfileDoubtEpoch", "knownEpoch < 0"},
 	}}},
-	{[]string{"-run", "^TestTemporaryGuardStrandsNoVehicle$"}, mutation{"O6 only a setup removes the temporary guard", []edit{
+	{[]string{"-run", "^TestTemporaryGuardStrandsNoVehicle$"}, mutation{"P4 only a setup removes the temporary guard", []edit{
 		{"internal/gateway/core/ocpp/session.go", "s.stepTemporaryGuard(now)", ""},
 	}}},
 }

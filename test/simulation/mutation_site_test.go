@@ -32,7 +32,7 @@ var siteMutations = []directedMutation{
 		{sitesFile, "if target.Delegation != nil {\n\t\treturn nil\n\t}", ""},
 		{sitesFile, "case target.Delegation == nil && target.AllowsSite()", "case target.AllowsSite()"},
 	}}},
-	{selectSiteSequence("rename after a lost delegation"), mutation{"D2 grant before the delegation is stored", []edit{
+	{selectSiteSequence("lost delegation of a record with a hold"), mutation{"D2 grant before the delegation is stored", []edit{
 		{siteAuthorityFile, "return c.authority.site != nil && !c.config.Draining && !c.IsDelegated()", "return false"},
 	}}},
 	{selectSite, mutation{"D2 delegated record has the present limit", []edit{
@@ -171,6 +171,21 @@ var siteMutations = []directedMutation{
 	}}},
 	{[]string{"-run", "^TestNewTotalStopsNoVehicleForADelegatedFallback$"}, mutation{"P8 new total stops vehicles for a delegated fallback", []edit{
 		{"internal/store/core/totals/demand.go", "if r.IsDelegated && !r.IsOverdrawing &&", "if false &&"},
+	}}},
+	{[]string{"-run", "^TestAnyOwnerFitsTheFallbacksToAnObservedMaximum$"}, mutation{"P4 site keeps fallbacks that do not fit", []edit{
+		{"internal/controller/core/reconciler/step.go", "	r.fitSiteFallbacks(now)\n", ""},
+	}}},
+	{[]string{"-run", "^TestRestartOfASiteStopsNoOCPPVehicle$"}, mutation{"P8 successor of a site presumes no sum beside OCPP chargers", []edit{
+		{"internal/controller/core/authority/enforcement.go", "(c.KeepsLimit() || c.hasUnknownSteps)", "c.KeepsLimit()"},
+	}}},
+	{[]string{"-run", "^TestRestartOfASiteStopsNoOCPPVehicle$"}, mutation{"P8 stored target of a site proves no limit", []edit{
+		{"internal/controller/core/delivery/ocpp_inherited_draw.go", "a.IsFromBackup() && !showsDraw", "a.IsFromBackup()"},
+	}}},
+	{[]string{"-run", "^TestClosureOfADelegationStopsNoVehicleOfAnotherDepot$"}, mutation{"P8 closure takes current from other depots", []edit{
+		{"internal/controller/core/reconciler/totals_demand.go", "r.authority.GetLikelyBound(counter)", "r.ledger.GetBound(counter)"},
+	}}},
+	{[]string{"-run", "^TestSiteReportsWhatItWouldKeepBesideTheBaseLoad$"}, mutation{"status of a site ignores the base load in kept_amps", []edit{
+		{"internal/controller/core/reconciler/site_fallbacks.go", "policy.SubtractBaseLoad(amps, r.policy.WorstBaseLoad.Get(int32(counter)))", "policy.SubtractBaseLoad(amps, 0)"},
 	}}},
 	{selectVacancy, mutation{"P4 blocked OCPP charger is not asked for its vehicles", []edit{
 		{"internal/gateway/core/ocpp/demand.go", "case polled == occupancyVacant:", "case false:"},

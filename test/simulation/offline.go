@@ -255,9 +255,7 @@ func (w *world) checkKeptCurrent() {
 		for circuit, limitAmps := range limits[depotIndex] {
 			for phase := range free[depotIndex][circuit] {
 				capacityAmps := limitAmps - worstCaseBaseLoad[depotIndex][circuit][phase]
-				// A site keeps the configured fallbacks, which fit only beside the stated maximum of the base load.
-				isConfigured := depotIndex < len(w.site.depots) && w.site.depots[depotIndex].HasSite && worstCaseBaseLoad[depotIndex][circuit][phase] > w.computeMaxBaseLoad()[depotIndex][circuit][phase]
-				if amps := held[depotIndex][circuit][phase]; amps > max(capacityAmps-uncontrolled[depotIndex][circuit][phase], 0) && !isConfigured {
+				if amps := held[depotIndex][circuit][phase]; amps > max(capacityAmps-uncontrolled[depotIndex][circuit][phase], 0) {
 					w.oracle.reportViolation(PropertyConvergence, "the fallbacks under %s stay at %d A, above its offline limit:%s", circuitIDs[circuit], amps, w.oracle.formatFallbacks())
 				}
 				// The shares may use the overload of max_overload_seconds, but no fallback may.

@@ -22,6 +22,8 @@ type siteNodes struct {
 	replacedSites       []*controller
 	// clockCorrectedAt is the time of the latest jump of the store's clock, or 0.
 	clockCorrectedAt time.Duration
+	// clockOffsets has the store's clock less the simulated time, in microseconds.
+	clockOffsets timeline[int64]
 	// forbidsSiteWithdrawals reports a withdrawal of secured after a closure (D10), which is a known fault.
 	forbidsSiteWithdrawals bool
 }
@@ -91,6 +93,7 @@ func (w *world) startSite(siteIndex int) {
 		incarnation: w.random.Uint64(), clock: w.newClock(), siteProcess: siteProcess{siteIdentity: identity, closure: reconciler.SiteClosure{LockID: identity.LockId}},
 	}
 	g := &gateway{world: w, index: gatewayCount + siteIndex, node: c.node, startedAt: w.now, router: routing.New()}
+	g.router.SetSite()
 	g.router.SetDirectory(&wire.Directory{})
 	w.controllers[c.index], w.gateways[g.index] = c, g
 	w.logf(c, "starts on %s with drift %d ppm", identity.LockId, c.clock.driftPPM)

@@ -260,30 +260,3 @@ func TestKnownFaultOfARestartBeforeASecuredCap(t *testing.T) {
 	fault := knownFault{Features{HasSecondPath: true}, run, PropertyStatus, "as not secured, although it was secured"}
 	expectFault(t, "restart of a site before a secured cap", fault, Options{HasSites: true, HasOfflineLimits: true})
 }
-
-// A site stores its chargers' maximums. Those exceed the cap, so its successor waits for a proof of each limit.
-func TestKnownFaultOfUnprovenOCPPLimitsAfterASiteRestart(t *testing.T) {
-	run := func(w *world) {
-		if slices.ContainsFunc(w.stations, func(s *station) bool { return s.getUncontrolledAmps() > 0 }) {
-			return
-		}
-		for _, d := range w.devices {
-			d.setPlugged(false)
-		}
-		for _, s := range w.stations {
-			s.setDemand(ocppMaxAmps)
-		}
-		w.saveRule(&wire.Rule{Id: "tight", Tier: "utility", Scope: &wire.Scope{Depot: depotIDs[0]}, MaxAmps: new(ocppMaxAmps + 4)})
-		w.runUntil(w.now + 2*raceDuration)
-		charging := slices.DeleteFunc(slices.Clone(w.stations), func(s *station) bool { return s.observation.getState().isPaused() })
-		w.stopSite(0)
-		w.startSite(0)
-		for end := w.now + raceDuration; w.now < end && w.oracle.violation == nil; w.runUntil(w.now + time.Second) {
-			if slices.ContainsFunc(charging, func(s *station) bool { return s.observation.getState().isPaused() }) {
-				w.oracle.reportViolation(PropertyNoStop, "a vehicle stops after its site's restart")
-			}
-		}
-	}
-	fault := knownFault{Features{HasOCPP: true}, run, PropertyNoStop, "stops after its site's restart"}
-	expectFault(t, "unproven OCPP limits after the restart of a site", fault, Options{HasSites: true, HasOfflineLimits: true})
-}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
@@ -54,10 +53,13 @@ func (o *oracle) observeOverdrawAtSite(d *device) {
 // checkSiteLimits runs after every event. One lease after a site's latest confirmation, its chargers are within the offline limits (D4).
 func (o *oracle) checkSiteLimits() {
 	o.observeSiteReserves()
+	if offset := o.store.readWallClock() - o.now.Microseconds(); len(o.clockOffsets) == 0 || o.clockOffsets[len(o.clockOffsets)-1].value != offset {
+		o.clockOffsets = append(o.clockOffsets, timelineEntry[int64]{o.now, offset})
+	}
 	for depotIndex := range o.site.depots {
 		depot, lease := o.findSoleSite(depotIndex)
 		if depot != nil && depot.confirmedAt < o.clockCorrectedAt && o.now-depot.confirmedAt > minLocalPhaseDelay {
-			o.withdrawEndingCaps(depotIndex)
+			o.withdrawEndingCaps(depotIndex, o.findLatestUncorrectedTime(depot.confirmedAt))
 		}
 		if depot == nil || o.now-depot.confirmedAt <= lease {
 			continue
@@ -70,12 +72,16 @@ func (o *oracle) checkSiteLimits() {
 			fallbacks = exposures
 		}
 		for _, d := range o.listAllDevices() {
-			// An earlier topology may have allowed higher fallbacks. Nothing limits a station without a setup.
+			// Nothing limits a station without a setup.
 			amps := d.observation.exposureAmps
 			if exposures.add(d.observation.placement, amps); d.logic != nil && !d.isSettlingFromFallback() || d.logic == nil && d.slot.record.GetIsConfigured() {
 				amps = o.getOfflineAmps(d)
 			}
 			fallbacks.add(d.observation.placement, amps)
+		}
+		// An earlier topology may have allowed higher fallbacks, which the site can lower only at the chargers that it reaches.
+		if o.now-depot.updatedAt > 2*lease && o.hasReachedAllChargers(depotIndex, o.now-2*lease) {
+			fallbacks = circuitAmps{}
 		}
 		for circuit, phases := range exposures[depotIndex] {
 			for phase, amps := range phases {
@@ -88,10 +94,25 @@ func (o *oracle) checkSiteLimits() {
 	}
 }
 
-// withdrawEndingCaps is for a site that has missed a correction of the store's clock, and so ends caps by the wrong time. Their starts are still checked.
-func (o *oracle) withdrawEndingCaps(depotIndex int) {
+// hasReachedAllChargers reports whether the depot's site has run and has had a working link to each of its chargers from start on, and all have followed their limits.
+func (o *oracle) hasReachedAllChargers(depotIndex int, start time.Duration) bool {
+	return !slices.ContainsFunc(o.listAllDevices(), func(d *device) bool {
+		return d.observation.placement.depotIndex == depotIndex && d.observation.hadState(start, func(s *deviceState) bool { return !s.isLinkedToOwner || s.isUnserved() })
+	})
+}
+
+// findLatestUncorrectedTime returns the present time by the fastest setting that the store's clock has had since confirmedAt.
+func (o *oracle) findLatestUncorrectedTime(confirmedAt time.Duration) (unixMicros int64) {
+	for _, offset := range o.clockOffsets.listSince(confirmedAt) {
+		unixMicros = max(unixMicros, o.now.Microseconds()+offset.value)
+	}
+	return unixMicros
+}
+
+// withdrawEndingCaps is for a site that has missed a correction of the store's clock. A cap holds until it has ended by siteMicros, the time that the site still goes by.
+func (o *oracle) withdrawEndingCaps(depotIndex int, siteMicros int64) {
 	withdraw := func(p *promise) {
-		if p.isScheduled() && p.isActive && p.secured == nil && p.phaseStartedAt < o.now && p.nextChangeMicros != rules.Never {
+		if p.isScheduled() && p.isActive && p.secured == nil && p.phaseStartedAt < o.now && p.nextChangeMicros <= siteMicros {
 			p.withdraw()
 		}
 	}

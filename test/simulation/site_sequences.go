@@ -19,6 +19,7 @@ var siteSequences = map[string]sequence{
 	"closure beside an untrusted clock":            {Features{HasOCPP: true}, (*world).runClosureBesideUntrustedClock},
 	"late answers to a successor at a start":       {Features{HasSecondPath: true}, (*world).runLateAnswersAtStart},
 	"overdraw beside a reading in an outage":       {Features{HasMeters: true, HasOverdraw: true}, (*world).runOverdrawBesideReading},
+	"lost delegation of a record with a hold":      {Features{HasSecondPath: true}, (*world).runLostDelegationOfHold},
 	"closure before a secured cap":                 {Features{HasSecondPath: true}, (*world).runClosureBeforeSecuredCap},
 	"closure just before a secured cap":            {Features{HasSecondPath: true}, (*world).runClosureAtStart},
 	"cap that returns after an outage":             {Features{HasSecondPath: true}, (*world).runCapAfterOutage},
@@ -390,4 +391,21 @@ func (w *world) runRenameDuringOutage(losesDelegation bool) {
 	})
 	w.plugAllVehicles()
 	w.runUntil(w.now + raceDuration + 10*time.Second)
+}
+
+// runLostDelegationOfHold gives a site a charger whose stored hold is nearly over, and loses that site's writes. Its successor goes by that hold (D2).
+func (w *world) runLostDelegationOfHold() {
+	setSite := func(hasSite bool) { w.editTopology(func(edited *wiring) { edited.depots[0].HasSite = hasSite }) }
+	setSite(false)
+	w.runUntil(w.now + raceDuration)
+	d, silence := w.drawSiteDevice(), w.drawDuration(8*time.Second, 18*time.Second)
+	d.cutOff(w.now + silence)
+	w.runUntil(w.now + silence - time.Second)
+	stopAt := w.now + w.drawDuration(8*time.Second, 20*time.Second)
+	w.store.writeFault = impairment{until: stopAt, lossProbability: 1}
+	setSite(true)
+	w.runUntil(stopAt)
+	d.cutOff(w.now + time.Hour)
+	w.restartSiteOf(0, w.now, w.now)
+	w.runUntil(w.now + raceDuration)
 }

@@ -46,6 +46,8 @@ type deviceState struct {
 	// isUnreported is set while an OCPP charger's report of its vehicle waits behind its other calls.
 	isUnreported   bool
 	isOwnerServing bool
+	// isLinkedToOwner is isReachable for a site node, which needs no store. It is false for any other owner.
+	isLinkedToOwner bool
 }
 
 // recordState runs after every event, once the device's exposure is known.
@@ -60,6 +62,7 @@ func (o *oracle) recordState(d *device, limitAmps, fallbackAmps int32, acceptsGr
 		state.isUnreported = c.ocpp.station.charger.HasUnreportedVehicle(0)
 	}
 	state.isOwnerServing = d.slot.owner != nil && d.slot.owner.isServing()
+	state.isLinkedToOwner = acceptsGrants && d.slot.owner.isSite() && d.slot.owner.isRunning(o.now) && d.hasWorkingLink()
 	state.grantedFallbackAmps = d.observation.latestGrant.GetFallbackAmps()
 	if state.grantedAmps = d.observation.latestGrant.GetLimitAmps(); o.now-d.observation.latestGrantAt > o.getLongestHold(d) {
 		state.grantedAmps = state.grantedFallbackAmps
@@ -109,6 +112,11 @@ func (s *deviceState) hasUnansweredStop() bool {
 // isReachable reports whether no fault lies between the device, its depot's owner and the store.
 // A takeover is no such fault, and nor is a slow link or a slow charger.
 func (d *device) isReachable() bool {
+	return d.hasWorkingLink() && d.slot.owner.isServing()
+}
+
+// hasWorkingLink reports whether no fault lies between the device and its depot's owner.
+func (d *device) hasWorkingLink() bool {
 	owner, now := d.slot.owner, d.now
 	if owner == nil || d.connection == nil || d.uplink.isDisruptive(now) || d.downlink.isDisruptive(now) {
 		return false
@@ -116,7 +124,7 @@ func (d *device) isReachable() bool {
 	if c := d.connection.ocpp; c != nil && max(c.toGatewayAt, c.toStationAt) > now+d.maxRoundTrip {
 		return false // An earlier impairment still holds the stream up.
 	}
-	return owner.isServing() && d.connection.gateway.isRelayingTo(owner) && (d.standby == nil || d.standby.gateway.isRelayingTo(owner))
+	return d.connection.gateway.isRelayingTo(owner) && (d.standby == nil || d.standby.gateway.isRelayingTo(owner))
 }
 
 func (c *controller) isServing() bool {

@@ -217,12 +217,10 @@ func (a *Authority) updatePendingCaps(now unit.Instant) {
 	s.checkedCount = len(s.raised)
 	s.presumedSince = min(s.presumedSince, now)
 	mayFall := func(c Charger) bool {
-		// No lease ends its estimate, so it gets as long to accept a grant as a leased charger does.
-		if c.KeepsLimit() && c.IsTrusted() && c.account.IsEstimate() && now.Sub(s.presumedSince) < c.hold {
-			return true
-		}
-		// The same holds for a charger whose fallback may be as high as its limit.
-		if c.config.HasDynamicFallback && c.account.IsEstimate() && now.Sub(s.presumedSince) < c.hold {
+		// No lease ends an estimate whose fallback may be as high as its limit, so it gets as long to accept a grant as a leased charger does.
+		// A site stores such ceilings for each OCPP charger (D2).
+		keepsEstimate := c.config.HasDynamicFallback || c.IsTrusted() && (c.KeepsLimit() || c.hasUnknownSteps)
+		if keepsEstimate && c.account.IsEstimate() && now.Sub(s.presumedSince) < c.hold {
 			return true
 		}
 		return (c.account.IsEstimate() || c.share == shareUnknown) && c.account.GetExposure() > c.account.GetFallbackExposure()
@@ -242,6 +240,14 @@ func (a *Authority) exceedsCap(counter int32, capAmps unit.Amps) bool {
 // PresumesSums reports whether NeedsCuts still goes by the sums from before a restore or an upgrade.
 func (a *Authority) PresumesSums() bool {
 	return a.caps.presumedSums != nil
+}
+
+// GetLikelyBound returns the most that the chargers on a counter most likely draw. It may spare a vehicle its pause, and never frees current.
+func (a *Authority) GetLikelyBound(counter int32) unit.Amps {
+	if a.caps.presumedSums == nil {
+		return a.ledger.GetBound(counter)
+	}
+	return min(a.ledger.GetBound(counter), a.caps.presumedSums[counter])
 }
 
 // HasPendingCap reports whether any cap is not yet enforced.
@@ -269,8 +275,7 @@ func (a *Authority) GetLongestExcess(now unit.Instant) time.Duration {
 // After a restore or an upgrade only their ceilings are known, which may add up to more than a rating. A
 // cap that held before most likely still does, so no vehicle is paused for it (P8).
 func (a *Authority) NeedsCuts(counter int32, capAmps unit.Amps) bool {
-	presumedSums := a.caps.presumedSums
-	return a.ledger.GetBound(counter) > capAmps && (presumedSums == nil || presumedSums[counter] > capAmps)
+	return a.GetLikelyBound(counter) > capAmps
 }
 
 // IsUnderPendingCap reports whether a circuit above the charger waits for cuts.

@@ -32,6 +32,8 @@ type fallbackState struct {
 	storedRefilledAt unit.StoreTime
 	// isInherited is set until an OCPP charger has accepted a grant of this owner.
 	isInherited bool
+	// reductionAmps is the argument of ReduceFallback.
+	reductionAmps unit.Amps
 }
 
 // GetOfflineState returns the argument of the latest SetOfflineState, by any owner.
@@ -54,6 +56,12 @@ func (c *Charger) SetFallbackShare(amps unit.Amps) {
 	c.fallback.shareAmps = amps
 }
 
+// ReduceFallback says by how much a site must stay below the charger's configured fallback.
+func (c *Charger) ReduceFallback(amps unit.Amps) (hasChanged bool) {
+	hasChanged, c.fallback.reductionAmps = amps != c.fallback.reductionAmps, amps
+	return hasChanged
+}
+
 // AwaitsFallbackRaise reports whether the charger's share has yet to be granted.
 func (c *Charger) AwaitsFallbackRaise() bool {
 	return c.fallback.shareAmps > c.fallback.keptAmps
@@ -67,7 +75,7 @@ func (c *Charger) adoptFallback(amps unit.Amps) {
 // copyFallback follows an edit, which may have overtaken the write of the budget.
 func (c *Charger) copyFallback(old *Charger) {
 	s := &c.fallback
-	s.isInherited = old.fallback.isInherited
+	s.isInherited, s.reductionAmps = old.fallback.isInherited, old.fallback.reductionAmps
 	if s.OfflineState, s.keptAmps = old.fallback.OfflineState, old.fallback.keptAmps; old.config.HasDynamicFallback {
 		s.shareAmps = old.fallback.shareAmps
 	} else if old.isFenced {
@@ -122,7 +130,7 @@ func (c *Charger) ClampFallback(amps unit.Amps) unit.Amps {
 	}
 	shareAmps := s.shareAmps
 	if !c.config.HasDynamicFallback {
-		shareAmps = c.config.FallbackAmps
+		shareAmps = max(c.config.FallbackAmps-s.reductionAmps, 0)
 	}
 	if amps = min(amps, shareAmps); amps <= s.keptAmps {
 		return c.RoundToMinimum(amps)

@@ -144,8 +144,8 @@ func (c *Charger) Issue(now unit.Instant, grant ledger.Profile, anchoredAt unit.
 	if isIncrease || c.config.OCPP != nil {
 		c.raiseBounds()
 	}
-	// Even a renewal relies on the present caps, so no lower one may be presumed to hold.
-	if a := c.authority; a.PresumesSums() {
+	// Even a renewal relies on the present caps, so no lower one may be presumed to hold. A grant of 0 A relies on none.
+	if a := c.authority; a.PresumesSums() && grant.LimitAmps > 0 {
 		for _, counter := range c.config.Counters {
 			a.caps.raisePresumedSum(counter, a.policy.Caps[counter])
 		}

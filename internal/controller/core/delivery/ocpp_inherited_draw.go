@@ -63,11 +63,12 @@ func (o *ocpp) readInheritedDraw(now unit.Instant) {
 	}
 	sampledAt := now.Add(-time.Duration(max(status.Clock-status.Ocpp.InheritedDrawAt, 0)) * time.Microsecond)
 	d.validUntil, d.targetShownUntil = unit.DistantPast, unit.DistantPast
-	if o.showsStoredTarget(now) {
+	// An earlier owner may have given the current to others since an earlier sample.
+	showsDraw := unit.Amps(status.Ocpp.InheritedDrawAmps) >= max(config.MinAmps, 1) && sampledAt >= o.connectedAt
+	if o.showsStoredTarget(now, showsDraw) {
 		d.targetShownUntil = now.Add(maxDrawAge)
 	}
-	// An earlier owner may have given the current to others since an earlier sample.
-	if unit.Amps(status.Ocpp.InheritedDrawAmps) >= max(config.MinAmps, 1) && sampledAt >= o.connectedAt {
+	if showsDraw {
 		connectionAge := time.Duration(min(status.Ocpp.InheritedDrawAt, status.Clock)-int64(status.BootId)) * time.Microsecond
 		d.validUntil, d.isSettled = sampledAt.Add(maxDrawAge), connectionAge >= config.Settle+sampleTimeError
 	}
@@ -75,9 +76,10 @@ func (o *ocpp) readInheritedDraw(now unit.Instant) {
 
 // showsStoredTarget reports whether a new connection's reading has exactly the predecessor's stored target. Neither proves a limit
 // alone: the predecessor may not have stored a later stop, and a model may compute its reading wrongly or always show its maximum.
-func (o *ocpp) showsStoredTarget(now unit.Instant) bool {
+// A site's target may be from before an outage, so it also needs showsDraw: the site cannot have given away what the vehicle has drawn since.
+func (o *ocpp) showsStoredTarget(now unit.Instant, showsDraw bool) bool {
 	a := o.Authority
-	if a.HasIssuedGrant() || a.IsFromBackup() || a.GetAccount().HasRestoreEstimate() {
+	if a.HasIssuedGrant() || a.IsFromBackup() && !showsDraw || a.GetAccount().HasRestoreEstimate() {
 		return false
 	}
 	shownAmps, isShown := o.getShownLimit()

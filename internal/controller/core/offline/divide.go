@@ -145,3 +145,15 @@ func (m *Member) roundToMinimum(amps unit.Amps) unit.Amps {
 	}
 	return amps
 }
+
+// FitMaximums gives each member its MaxAmps, unless those exceed the level's capacity, which is then divided. It needs no Budget.
+func (d *Divider) FitMaximums(level *Level) {
+	for index := range d.Members {
+		d.upperAmps[index] = d.Members[index].MaxAmps
+	}
+	copy(level.ideal, d.upperAmps)
+	if d.subtractShares(d.free, level.Capacity, level.ideal); slices.Min(d.free) < 0 {
+		d.divide(level.Capacity, nil, level.Shares, level.ideal)
+	}
+	copy(level.Shares, level.ideal)
+}

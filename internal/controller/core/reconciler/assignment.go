@@ -77,7 +77,11 @@ func (r *Reconciler) applyAssignment(now unit.Instant, update *wire.DepotUpdate,
 			}
 		}
 	}
-	r.offline = r.newOfflineShares(previous.offline)
+	if r.authority.IsSite() {
+		r.siteFallbacks = r.newOfflineShares(previous.siteFallbacks)
+	} else {
+		r.offline = r.newOfflineShares(previous.offline)
+	}
 	r.assignChargers(now, &previous, previousIndexes)
 }
 

@@ -34,9 +34,9 @@ type offlineShares struct {
 	room      layout.Counters
 }
 
-// newOfflineShares returns nil for a depot without an offline limit, and at a site.
+// newOfflineShares returns nil for a depot without an offline limit.
 func (r *Reconciler) newOfflineShares(previous *offlineShares) *offlineShares {
-	if r.layout.OfflineLimits == nil || r.authority.IsSite() {
+	if r.layout.OfflineLimits == nil {
 		return nil
 	}
 	count := len(r.layout.Chargers)
@@ -157,7 +157,7 @@ func (r *Reconciler) addStepShares(h *schedule.Horizon, previous, targets []unit
 		s.steps[h.From.Nominal] = level
 	}
 	level.ChargerCaps = h.Caps[len(level.Capacity):]
-	r.setCapacity(level, h.Caps, func(index int) unit.Amps { return targets[index] })
+	r.setCapacity(s, level, h.Caps, func(index int) unit.Amps { return targets[index] })
 	s.divider.Fit(level, previous)
 	for index := range targets {
 		if s.divider.Members[index].Role != offline.Excluded {
@@ -167,12 +167,12 @@ func (r *Reconciler) addStepShares(h *schedule.Horizon, previous, targets []unit
 }
 
 // setCapacity gives the level what caps leave beside the worst-case base load and the excluded chargers.
-func (r *Reconciler) setCapacity(level *offline.Level, caps []unit.Amps, getExcludedAmps func(index int) unit.Amps) {
+func (r *Reconciler) setCapacity(s *offlineShares, level *offline.Level, caps []unit.Amps, getExcludedAmps func(index int) unit.Amps) {
 	for counter := range level.Capacity {
 		level.Capacity[counter] = policy.SubtractBaseLoad(caps[counter], r.policy.WorstBaseLoad.Get(int32(counter)))
 	}
 	for index := range r.chargers {
-		if r.offline.divider.Members[index].Role == offline.Excluded {
+		if s.divider.Members[index].Role == offline.Excluded {
 			level.Capacity.Add(&r.layout.Chargers[index], -getExcludedAmps(index))
 		}
 	}
@@ -225,7 +225,7 @@ func (r *Reconciler) divideOfflineLimits(now unit.Instant) {
 	}
 	s.dividedAt = now
 	r.describeMembers(s.baseAmps)
-	r.setCapacity(s.present, r.listFallbackLimits(), r.getReservedFallback)
+	r.setCapacity(s, s.present, r.listFallbackLimits(), r.getReservedFallback)
 	room := r.computeStandbyRoom(&r.policy.Limits, s.baseAmps)
 	for index := range r.chargers {
 		// A raise must not wait for a cut, because it would hold back an arrival behind it.

@@ -25,13 +25,10 @@ func (r *Reconciler) summarizeOffline(now unit.Instant) *wire.OfflineReport {
 	if r.layout.OfflineLimits == nil {
 		return nil
 	}
-	summary := r.getDepot().ReportOffline(r.layout.Root, func(index int) report.OfflineSupply {
+	summary := r.getDepot().ReportOffline(r.layout.Root, r.listKeptAmps(), func(index int) report.OfflineSupply {
 		limitAmps, _ := r.describeSteps(now, index)
 		return report.OfflineSupply{DemandAmps: r.chargers[index].progress.Demand.MaxAmps, LimitAmps: limitAmps, FallbackAmps: r.getFallbackInForce(index)}
 	})
-	if r.authority.IsSite() {
-		summary.MaxAmps, summary.KeptAmps = max(summary.MaxAmps, summary.GetLimitAmps()), min(summary.PresentAmps, summary.GetLimitAmps())
-	}
 	summary.SinceUnixMicros = int64(r.findOutageStart(now))
 	return summary
 }

@@ -125,6 +125,8 @@ type layoutState struct {
 	totals    totals
 	// offline is nil without an offline limit.
 	offline *offlineShares
+	// siteFallbacks replaces offline at a site.
+	siteFallbacks *offlineShares
 
 	// These are indexed like layout.Chargers.
 	chargers  []chargerState

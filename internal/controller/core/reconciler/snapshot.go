@@ -49,6 +49,7 @@ func (r *Reconciler) buildSnapshot(now unit.Instant, summary *wire.DepotSummary)
 	if s.DemandModel.Order != nil {
 		s.DemandModel.Order = s.Order
 	}
+	s.OfflineKeptAmps = r.listKeptAmps()
 	s.ExceededTotalIDs = r.totals.listUnsavedExcesses()
 	s.HasUnreportedLoad = r.getDepot().HasDoubtedLoad() || r.authority.HasVoidedBounds()
 	for index := range r.chargers {

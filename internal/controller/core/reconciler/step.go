@@ -44,6 +44,7 @@ func (r *Reconciler) step(now unit.Instant) (output Output) {
 
 	isPassDue := r.updateTargets(now, hasNewHorizons)
 	r.divideOfflineLimits(now)
+	r.fitSiteFallbacks(now)
 
 	r.commitGoalsLocally(now)
 	r.serveChargers(now, isPassDue)

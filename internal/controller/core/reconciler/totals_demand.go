@@ -26,7 +26,11 @@ func (r *Reconciler) newDemandModel() allocation.DemandModel {
 	}
 	if layout.ContainsIndex(len(r.chargers), func(index int) bool { return r.ledger.GetAccount(index).IsEstimate() }) && r.layout.Root != layout.NoCircuit {
 		for counter := range r.layout.IterateCounters(r.layout.Root) {
-			m.Bounds = append(m.Bounds, r.ledger.GetBound(counter))
+			amps := r.authority.GetLikelyBound(counter)
+			if r.authority.IsUnconfirmed() { // Only the store knows whether the totals held in the backup.
+				amps = r.ledger.GetBound(counter)
+			}
+			m.Bounds = append(m.Bounds, amps)
 		}
 	}
 	for index := range r.chargers {

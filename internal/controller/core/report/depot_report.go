@@ -49,7 +49,7 @@ func (s *Snapshot) Report(chargerID string) *wire.DepotReport {
 			CapScope:     capScope,
 			ExposureAmps: int32(exposureAmps),
 			BaseLoad:     baseLoad,
-			Offline:      s.ReportOffline(index, s.getOfflineSupply),
+			Offline:      s.ReportOffline(index, s.OfflineKeptAmps, s.getOfflineSupply),
 			WattsPerAmp:  topology.PhaseCount * int64(s.Layout.Voltage),
 		})
 	}

@@ -15,7 +15,8 @@ type OfflineSupply struct {
 }
 
 // ReportOffline returns what a circuit draws without leases, or nil unless it has an offline limit or is the root above one.
-func (v *View) ReportOffline(circuit int, getSupply func(charger int) OfflineSupply) *wire.OfflineReport {
+// keptAmps is nil unless a site would go on granting, and then has those limits.
+func (v *View) ReportOffline(circuit int, keptAmps []unit.Amps, getSupply func(charger int) OfflineSupply) *wire.OfflineReport {
 	if v.Layout.OfflineLimits == nil {
 		return nil
 	}
@@ -35,13 +36,20 @@ func (v *View) ReportOffline(circuit int, getSupply func(charger int) OfflineSup
 		if supply.DemandAmps == 0 && supply.FallbackAmps > 0 {
 			result.StandbyCount++
 		}
+		kept := supply.FallbackAmps
+		if keptAmps != nil {
+			kept = min(keptAmps[index], supply.LimitAmps)
+		}
 		for _, phase := range topology.PhaseMask(v.Layout.Chargers[index].PhaseMask).List() {
 			maxSums[phase-1] += int32(min(account.GetOfflineExposure(), account.GetSteppedExposure()))
-			keptSums[phase-1] += int32(min(supply.FallbackAmps, supply.DemandAmps))
+			keptSums[phase-1] += int32(min(kept, supply.DemandAmps))
 			presentSums[phase-1] += int32(min(supply.LimitAmps, supply.DemandAmps))
 		}
 	}
 	result.MaxAmps, result.KeptAmps, result.PresentAmps = slices.Max(maxSums[:]), slices.Max(keptSums[:]), slices.Max(presentSums[:])
+	if keptAmps != nil {
+		result.MaxAmps = max(result.MaxAmps, result.GetLimitAmps())
+	}
 	return result
 }
 

@@ -40,6 +40,8 @@ type Snapshot struct {
 	DemandModel    allocation.DemandModel
 	BudgetIDs      []string
 	FrozenCounters []int32
+	// OfflineKeptAmps is the keptAmps of ReportOffline.
+	OfflineKeptAmps []unit.Amps
 	// ExceededTotalIDs has the totals whose status in the store lacks an excess of this depot.
 	ExceededTotalIDs []string
 	// HasUnreportedLoad is set if a charger may draw more than any budget report has counted.
