@@ -730,8 +730,10 @@ type BillingQueue struct {
 	ErrorDescription string `protobuf:"bytes,13,opt,name=error_description,json=errorDescription,proto3" json:"error_description,omitempty"`
 	// The newest 64 open transactions that a gateway has accepted and the CSMS has then refused, oldest first.
 	RefusedTransactionIds []string `protobuf:"bytes,14,rep,name=refused_transaction_ids,json=refusedTransactionIds,proto3" json:"refused_transaction_ids,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The OCPP version that the CSMS has last chosen for a charger that offers several, or empty.
+	ChosenOcppVersion string `protobuf:"bytes,15,opt,name=chosen_ocpp_version,json=chosenOcppVersion,proto3" json:"chosen_ocpp_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BillingQueue) Reset() {
@@ -860,6 +862,13 @@ func (x *BillingQueue) GetRefusedTransactionIds() []string {
 		return x.RefusedTransactionIds
 	}
 	return nil
+}
+
+func (x *BillingQueue) GetChosenOcppVersion() string {
+	if x != nil {
+		return x.ChosenOcppVersion
+	}
+	return ""
 }
 
 // BillingCommand changes the outbox. Each can be repeated.
@@ -1063,8 +1072,10 @@ type ClaimBillingQueue struct {
 	// If set, the claim fails unless the holder is expected_holder, or none if that is absent.
 	IsConditional  bool          `protobuf:"varint,1,opt,name=is_conditional,json=isConditional,proto3" json:"is_conditional,omitempty"`
 	ExpectedHolder *BillingClaim `protobuf:"bytes,2,opt,name=expected_holder,json=expectedHolder,proto3" json:"expected_holder,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Unless it is empty, it replaces that of the queue.
+	ChosenOcppVersion string `protobuf:"bytes,3,opt,name=chosen_ocpp_version,json=chosenOcppVersion,proto3" json:"chosen_ocpp_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ClaimBillingQueue) Reset() {
@@ -1109,6 +1120,13 @@ func (x *ClaimBillingQueue) GetExpectedHolder() *BillingClaim {
 		return x.ExpectedHolder
 	}
 	return nil
+}
+
+func (x *ClaimBillingQueue) GetChosenOcppVersion() string {
+	if x != nil {
+		return x.ChosenOcppVersion
+	}
+	return ""
 }
 
 type ReleaseBillingQueue struct {
@@ -2199,7 +2217,7 @@ const file_ampgrant_wire_v1_billing_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"b\n" +
 	"\x0eBillingAttempt\x124\n" +
 	"\x05claim\x18\x01 \x01(\v2\x1e.ampgrant.wire.v1.BillingClaimR\x05claim\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x8f\x05\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xbf\x05\n" +
 	"\fBillingQueue\x12\x1d\n" +
 	"\n" +
 	"charger_id\x18\x01 \x01(\tR\tchargerId\x12#\n" +
@@ -2217,7 +2235,8 @@ const file_ampgrant_wire_v1_billing_proto_rawDesc = "" +
 	"\x0efirst_sequence\x18\v \x01(\x04R\rfirstSequence\x12*\n" +
 	"\x11first_unix_micros\x18\f \x01(\x03R\x0ffirstUnixMicros\x12+\n" +
 	"\x11error_description\x18\r \x01(\tR\x10errorDescription\x126\n" +
-	"\x17refused_transaction_ids\x18\x0e \x03(\tR\x15refusedTransactionIds\"\xdb\x05\n" +
+	"\x17refused_transaction_ids\x18\x0e \x03(\tR\x15refusedTransactionIds\x12.\n" +
+	"\x13chosen_ocpp_version\x18\x0f \x01(\tR\x11chosenOcppVersion\"\xdb\x05\n" +
 	"\x0eBillingCommand\x12\x1d\n" +
 	"\n" +
 	"charger_id\x18\x01 \x01(\tR\tchargerId\x124\n" +
@@ -2232,10 +2251,11 @@ const file_ampgrant_wire_v1_billing_proto_rawDesc = "" +
 	"\x0fimport_messages\x18\t \x01(\v2'.ampgrant.wire.v1.ImportBillingMessagesH\x00R\x0eimportMessages\x129\n" +
 	"\x06change\x18\n" +
 	" \x01(\v2\x1f.ampgrant.wire.v1.BillingChangeH\x00R\x06changeB\v\n" +
-	"\toperation\"\x83\x01\n" +
+	"\toperation\"\xb3\x01\n" +
 	"\x11ClaimBillingQueue\x12%\n" +
 	"\x0eis_conditional\x18\x01 \x01(\bR\risConditional\x12G\n" +
-	"\x0fexpected_holder\x18\x02 \x01(\v2\x1e.ampgrant.wire.v1.BillingClaimR\x0eexpectedHolder\"\x15\n" +
+	"\x0fexpected_holder\x18\x02 \x01(\v2\x1e.ampgrant.wire.v1.BillingClaimR\x0eexpectedHolder\x12.\n" +
+	"\x13chosen_ocpp_version\x18\x03 \x01(\tR\x11chosenOcppVersion\"\x15\n" +
 	"\x13ReleaseBillingQueue\"y\n" +
 	"\x14AppendBillingMessage\x12:\n" +
 	"\amessage\x18\x01 \x01(\v2 .ampgrant.wire.v1.BillingMessageR\amessage\x12%\n" +

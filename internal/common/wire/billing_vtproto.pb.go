@@ -159,6 +159,7 @@ func (m *BillingQueue) CloneVT() *BillingQueue {
 	r.FirstSequence = m.FirstSequence
 	r.FirstUnixMicros = m.FirstUnixMicros
 	r.ErrorDescription = m.ErrorDescription
+	r.ChosenOcppVersion = m.ChosenOcppVersion
 	if rhs := m.Aliases; rhs != nil {
 		tmpContainer := make([]*BillingAlias, len(rhs))
 		for k, v := range rhs {
@@ -291,6 +292,7 @@ func (m *ClaimBillingQueue) CloneVT() *ClaimBillingQueue {
 	r := new(ClaimBillingQueue)
 	r.IsConditional = m.IsConditional
 	r.ExpectedHolder = m.ExpectedHolder.CloneVT()
+	r.ChosenOcppVersion = m.ChosenOcppVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -879,6 +881,9 @@ func (this *BillingQueue) EqualVT(that *BillingQueue) bool {
 			return false
 		}
 	}
+	if this.ChosenOcppVersion != that.ChosenOcppVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1133,6 +1138,9 @@ func (this *ClaimBillingQueue) EqualVT(that *ClaimBillingQueue) bool {
 		return false
 	}
 	if !this.ExpectedHolder.EqualVT(that.ExpectedHolder) {
+		return false
+	}
+	if this.ChosenOcppVersion != that.ChosenOcppVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2068,6 +2076,13 @@ func (m *BillingQueue) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ChosenOcppVersion) > 0 {
+		i -= len(m.ChosenOcppVersion)
+		copy(dAtA[i:], m.ChosenOcppVersion)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ChosenOcppVersion)))
+		i--
+		dAtA[i] = 0x7a
+	}
 	if len(m.RefusedTransactionIds) > 0 {
 		for iNdEx := len(m.RefusedTransactionIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.RefusedTransactionIds[iNdEx])
@@ -2423,6 +2438,13 @@ func (m *ClaimBillingQueue) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ChosenOcppVersion) > 0 {
+		i -= len(m.ChosenOcppVersion)
+		copy(dAtA[i:], m.ChosenOcppVersion)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ChosenOcppVersion)))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if m.ExpectedHolder != nil {
 		size, err := m.ExpectedHolder.MarshalToSizedBufferVT(dAtA[:i])
@@ -3585,6 +3607,10 @@ func (m *BillingQueue) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	l = len(m.ChosenOcppVersion)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3717,6 +3743,10 @@ func (m *ClaimBillingQueue) SizeVT() (n int) {
 	}
 	if m.ExpectedHolder != nil {
 		l = m.ExpectedHolder.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.ChosenOcppVersion)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -5554,6 +5584,38 @@ func (m *BillingQueue) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RefusedTransactionIds = append(m.RefusedTransactionIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChosenOcppVersion", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChosenOcppVersion = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6107,6 +6169,38 @@ func (m *ClaimBillingQueue) UnmarshalVT(dAtA []byte) error {
 			if err := m.ExpectedHolder.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChosenOcppVersion", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChosenOcppVersion = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -143,6 +143,8 @@ const (
 const (
 	// NoMissingEnds takes each ended session for complete, even if its gateway has had no report of that end.
 	NoMissingEnds = Behavior(Version5)
+	// NoChosenVersions does not keep the OCPP version that the CSMS has chosen for a charger.
+	NoChosenVersions = Behavior(Version5)
 	// NoStoredRefusals keeps no refused transaction in a billing queue.
 	NoStoredRefusals = Behavior(Version5)
 	// NoUnansweredMessageIDs does not keep the id under which the CSMS may have a billing message, so an error changes it.
