@@ -300,11 +300,15 @@ type EventReport struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	DepotId string                 `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
 	// The store ignores a report unless its number is above that of every earlier one of its epoch.
-	Epoch         uint64            `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Number        uint64            `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
-	UnixMicros    int64             `protobuf:"varint,4,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
-	Labels        map[string]string `protobuf:"bytes,5,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Events        []*DepotEvent     `protobuf:"bytes,6,rep,name=events,proto3" json:"events,omitempty"`
+	Epoch      uint64            `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Number     uint64            `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	UnixMicros int64             `protobuf:"varint,4,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
+	Labels     map[string]string `protobuf:"bytes,5,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Events     []*DepotEvent     `protobuf:"bytes,6,rep,name=events,proto3" json:"events,omitempty"`
+	// The epoch has ended, and this is its last report.
+	IsFinal bool `protobuf:"varint,7,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	// In an epoch's first report: the record store was unavailable, so the previous owner may have had events in its queue.
+	FollowsOutage bool `protobuf:"varint,8,opt,name=follows_outage,json=followsOutage,proto3" json:"follows_outage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -379,6 +383,20 @@ func (x *EventReport) GetEvents() []*DepotEvent {
 		return x.Events
 	}
 	return nil
+}
+
+func (x *EventReport) GetIsFinal() bool {
+	if x != nil {
+		return x.IsFinal
+	}
+	return false
+}
+
+func (x *EventReport) GetFollowsOutage() bool {
+	if x != nil {
+		return x.FollowsOutage
+	}
+	return false
 }
 
 // EventLog describes the events with numbers above deleted_count, up to and including count.
@@ -652,7 +670,7 @@ const file_ampgrant_wire_v1_events_proto_rawDesc = "" +
 	"KIND_FAULT\x10\x03\x12\x14\n" +
 	"\x10KIND_ENFORCEMENT\x10\x04\x12\r\n" +
 	"\tKIND_RISK\x10\x05\x12\f\n" +
-	"\bKIND_GAP\x10\x06\"\xab\x02\n" +
+	"\bKIND_GAP\x10\x06\"\xed\x02\n" +
 	"\vEventReport\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -660,7 +678,9 @@ const file_ampgrant_wire_v1_events_proto_rawDesc = "" +
 	"\vunix_micros\x18\x04 \x01(\x03R\n" +
 	"unixMicros\x12A\n" +
 	"\x06labels\x18\x05 \x03(\v2).ampgrant.wire.v1.EventReport.LabelsEntryR\x06labels\x124\n" +
-	"\x06events\x18\x06 \x03(\v2\x1c.ampgrant.wire.v1.DepotEventR\x06events\x1a9\n" +
+	"\x06events\x18\x06 \x03(\v2\x1c.ampgrant.wire.v1.DepotEventR\x06events\x12\x19\n" +
+	"\bis_final\x18\a \x01(\bR\aisFinal\x12%\n" +
+	"\x0efollows_outage\x18\b \x01(\bR\rfollowsOutage\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x92\x01\n" +

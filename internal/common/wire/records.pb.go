@@ -87,7 +87,7 @@ func (x RecordResult_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RecordResult_Code.Descriptor instead.
 func (RecordResult_Code) EnumDescriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_records_proto_rawDescGZIP(), []int{5, 0}
+	return file_ampgrant_wire_v1_records_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // RecordBatch changes one collection atomically, if all its conditions hold.
@@ -276,6 +276,7 @@ type RecordCommand struct {
 	//	*RecordCommand_Billing
 	//	*RecordCommand_Energy
 	//	*RecordCommand_Events
+	//	*RecordCommand_Removals
 	Kind          isRecordCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -354,6 +355,15 @@ func (x *RecordCommand) GetEvents() *EventReport {
 	return nil
 }
 
+func (x *RecordCommand) GetRemovals() *Removals {
+	if x != nil {
+		if x, ok := x.Kind.(*RecordCommand_Removals); ok {
+			return x.Removals
+		}
+	}
+	return nil
+}
+
 type isRecordCommand_Kind interface {
 	isRecordCommand_Kind()
 }
@@ -374,6 +384,11 @@ type RecordCommand_Events struct {
 	Events *EventReport `protobuf:"bytes,4,opt,name=events,proto3,oneof"`
 }
 
+type RecordCommand_Removals struct {
+	// From version 6. Only the leader proposes it.
+	Removals *Removals `protobuf:"bytes,5,opt,name=removals,proto3,oneof"`
+}
+
 func (*RecordCommand_Batch) isRecordCommand_Kind() {}
 
 func (*RecordCommand_Billing) isRecordCommand_Kind() {}
@@ -381,6 +396,140 @@ func (*RecordCommand_Billing) isRecordCommand_Kind() {}
 func (*RecordCommand_Energy) isRecordCommand_Kind() {}
 
 func (*RecordCommand_Events) isRecordCommand_Kind() {}
+
+func (*RecordCommand_Removals) isRecordCommand_Kind() {}
+
+// Removals ends the sessions and states of chargers and depots that have left the topology.
+// An element has no effect if an owner has reported its subject since the leader read it.
+type Removals struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	UnixMicros int64                  `protobuf:"varint,1,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
+	Connectors []*RemovedConnector    `protobuf:"bytes,2,rep,name=connectors,proto3" json:"connectors,omitempty"`
+	// Each is a stored state, with depot_id and labels.
+	States        []*DepotEvent `protobuf:"bytes,3,rep,name=states,proto3" json:"states,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Removals) Reset() {
+	*x = Removals{}
+	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Removals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Removals) ProtoMessage() {}
+
+func (x *Removals) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Removals.ProtoReflect.Descriptor instead.
+func (*Removals) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_records_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Removals) GetUnixMicros() int64 {
+	if x != nil {
+		return x.UnixMicros
+	}
+	return 0
+}
+
+func (x *Removals) GetConnectors() []*RemovedConnector {
+	if x != nil {
+		return x.Connectors
+	}
+	return nil
+}
+
+func (x *Removals) GetStates() []*DepotEvent {
+	if x != nil {
+		return x.States
+	}
+	return nil
+}
+
+// RemovedConnector has a running session. epoch and report_number are those of its ConnectorAccount.
+type RemovedConnector struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ChargerId     string                 `protobuf:"bytes,1,opt,name=charger_id,json=chargerId,proto3" json:"charger_id,omitempty"`
+	ConnectorId   uint32                 `protobuf:"varint,2,opt,name=connector_id,json=connectorId,proto3" json:"connector_id,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	ReportNumber  uint64                 `protobuf:"varint,4,opt,name=report_number,json=reportNumber,proto3" json:"report_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemovedConnector) Reset() {
+	*x = RemovedConnector{}
+	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemovedConnector) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemovedConnector) ProtoMessage() {}
+
+func (x *RemovedConnector) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemovedConnector.ProtoReflect.Descriptor instead.
+func (*RemovedConnector) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_records_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RemovedConnector) GetChargerId() string {
+	if x != nil {
+		return x.ChargerId
+	}
+	return ""
+}
+
+func (x *RemovedConnector) GetConnectorId() uint32 {
+	if x != nil {
+		return x.ConnectorId
+	}
+	return 0
+}
+
+func (x *RemovedConnector) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *RemovedConnector) GetReportNumber() uint64 {
+	if x != nil {
+		return x.ReportNumber
+	}
+	return 0
+}
 
 // RecordEntry is one proposal of the record group.
 type RecordEntry struct {
@@ -403,7 +552,7 @@ type RecordEntry struct {
 
 func (x *RecordEntry) Reset() {
 	*x = RecordEntry{}
-	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[4]
+	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +564,7 @@ func (x *RecordEntry) String() string {
 func (*RecordEntry) ProtoMessage() {}
 
 func (x *RecordEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[4]
+	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +577,7 @@ func (x *RecordEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordEntry.ProtoReflect.Descriptor instead.
 func (*RecordEntry) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_records_proto_rawDescGZIP(), []int{4}
+	return file_ampgrant_wire_v1_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecordEntry) GetFormatVersion() uint32 {
@@ -491,7 +640,7 @@ type RecordResult struct {
 
 func (x *RecordResult) Reset() {
 	*x = RecordResult{}
-	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +652,7 @@ func (x *RecordResult) String() string {
 func (*RecordResult) ProtoMessage() {}
 
 func (x *RecordResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +665,7 @@ func (x *RecordResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordResult.ProtoReflect.Descriptor instead.
 func (*RecordResult) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_records_proto_rawDescGZIP(), []int{5}
+	return file_ampgrant_wire_v1_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecordResult) GetCode() RecordResult_Code {
@@ -556,7 +705,7 @@ type RecordRequests struct {
 
 func (x *RecordRequests) Reset() {
 	*x = RecordRequests{}
-	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +717,7 @@ func (x *RecordRequests) String() string {
 func (*RecordRequests) ProtoMessage() {}
 
 func (x *RecordRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +730,7 @@ func (x *RecordRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequests.ProtoReflect.Descriptor instead.
 func (*RecordRequests) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_records_proto_rawDescGZIP(), []int{6}
+	return file_ampgrant_wire_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecordRequests) GetClientId() uint64 {
@@ -624,7 +773,7 @@ type RecordReplies struct {
 
 func (x *RecordReplies) Reset() {
 	*x = RecordReplies{}
-	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +785,7 @@ func (x *RecordReplies) String() string {
 func (*RecordReplies) ProtoMessage() {}
 
 func (x *RecordReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +798,7 @@ func (x *RecordReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordReplies.ProtoReflect.Descriptor instead.
 func (*RecordReplies) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_ampgrant_wire_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecordReplies) GetResults() []*RecordResult {
@@ -676,7 +825,7 @@ type ListOrphansRequest struct {
 
 func (x *ListOrphansRequest) Reset() {
 	*x = ListOrphansRequest{}
-	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +837,7 @@ func (x *ListOrphansRequest) String() string {
 func (*ListOrphansRequest) ProtoMessage() {}
 
 func (x *ListOrphansRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +850,7 @@ func (x *ListOrphansRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrphansRequest.ProtoReflect.Descriptor instead.
 func (*ListOrphansRequest) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_ampgrant_wire_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListOrphansRequest) GetClientId() uint64 {
@@ -727,7 +876,7 @@ type ListOrphansResponse struct {
 
 func (x *ListOrphansResponse) Reset() {
 	*x = ListOrphansResponse{}
-	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[9]
+	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +888,7 @@ func (x *ListOrphansResponse) String() string {
 func (*ListOrphansResponse) ProtoMessage() {}
 
 func (x *ListOrphansResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[9]
+	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +901,7 @@ func (x *ListOrphansResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrphansResponse.ProtoReflect.Descriptor instead.
 func (*ListOrphansResponse) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_ampgrant_wire_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListOrphansResponse) GetQueues() []*OrphanedQueue {
@@ -770,7 +919,7 @@ type GetRecordPositionRequest struct {
 
 func (x *GetRecordPositionRequest) Reset() {
 	*x = GetRecordPositionRequest{}
-	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[10]
+	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +931,7 @@ func (x *GetRecordPositionRequest) String() string {
 func (*GetRecordPositionRequest) ProtoMessage() {}
 
 func (x *GetRecordPositionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[10]
+	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +944,7 @@ func (x *GetRecordPositionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecordPositionRequest.ProtoReflect.Descriptor instead.
 func (*GetRecordPositionRequest) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_ampgrant_wire_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 // RecordPosition identifies a state of the record store.
@@ -811,7 +960,7 @@ type RecordPosition struct {
 
 func (x *RecordPosition) Reset() {
 	*x = RecordPosition{}
-	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[11]
+	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +972,7 @@ func (x *RecordPosition) String() string {
 func (*RecordPosition) ProtoMessage() {}
 
 func (x *RecordPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[11]
+	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +985,7 @@ func (x *RecordPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPosition.ProtoReflect.Descriptor instead.
 func (*RecordPosition) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_ampgrant_wire_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecordPosition) GetGroupId() string {
@@ -869,7 +1018,7 @@ type ExportRecordsRequest struct {
 
 func (x *ExportRecordsRequest) Reset() {
 	*x = ExportRecordsRequest{}
-	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[12]
+	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +1030,7 @@ func (x *ExportRecordsRequest) String() string {
 func (*ExportRecordsRequest) ProtoMessage() {}
 
 func (x *ExportRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[12]
+	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +1043,7 @@ func (x *ExportRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ExportRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_ampgrant_wire_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExportRecordsRequest) GetGroupId() string {
@@ -914,7 +1063,7 @@ type RecordChunk struct {
 
 func (x *RecordChunk) Reset() {
 	*x = RecordChunk{}
-	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[13]
+	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1075,7 @@ func (x *RecordChunk) String() string {
 func (*RecordChunk) ProtoMessage() {}
 
 func (x *RecordChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[13]
+	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1088,7 @@ func (x *RecordChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordChunk.ProtoReflect.Descriptor instead.
 func (*RecordChunk) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_ampgrant_wire_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RecordChunk) GetData() []byte {
@@ -965,7 +1114,7 @@ type RecordFrame struct {
 
 func (x *RecordFrame) Reset() {
 	*x = RecordFrame{}
-	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[14]
+	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1126,7 @@ func (x *RecordFrame) String() string {
 func (*RecordFrame) ProtoMessage() {}
 
 func (x *RecordFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[14]
+	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1139,7 @@ func (x *RecordFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordFrame.ProtoReflect.Descriptor instead.
 func (*RecordFrame) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_ampgrant_wire_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecordFrame) GetStart() *RecordPosition {
@@ -1037,7 +1186,7 @@ type RecordMemberStatus struct {
 
 func (x *RecordMemberStatus) Reset() {
 	*x = RecordMemberStatus{}
-	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[15]
+	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1198,7 @@ func (x *RecordMemberStatus) String() string {
 func (*RecordMemberStatus) ProtoMessage() {}
 
 func (x *RecordMemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[15]
+	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1211,7 @@ func (x *RecordMemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordMemberStatus.ProtoReflect.Descriptor instead.
 func (*RecordMemberStatus) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_ampgrant_wire_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RecordMemberStatus) GetLeaderTerm() uint64 {
@@ -1108,7 +1257,7 @@ type RecordGroup struct {
 
 func (x *RecordGroup) Reset() {
 	*x = RecordGroup{}
-	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[16]
+	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1269,7 @@ func (x *RecordGroup) String() string {
 func (*RecordGroup) ProtoMessage() {}
 
 func (x *RecordGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[16]
+	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1282,7 @@ func (x *RecordGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordGroup.ProtoReflect.Descriptor instead.
 func (*RecordGroup) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_ampgrant_wire_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecordGroup) GetId() string {
@@ -1168,7 +1317,7 @@ type RecordGroupChange struct {
 
 func (x *RecordGroupChange) Reset() {
 	*x = RecordGroupChange{}
-	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[17]
+	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1329,7 @@ func (x *RecordGroupChange) String() string {
 func (*RecordGroupChange) ProtoMessage() {}
 
 func (x *RecordGroupChange) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[17]
+	mi := &file_ampgrant_wire_v1_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1342,7 @@ func (x *RecordGroupChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordGroupChange.ProtoReflect.Descriptor instead.
 func (*RecordGroupChange) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_ampgrant_wire_v1_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecordGroupChange) GetPrevious() *RecordGroup {
@@ -1229,13 +1378,27 @@ const file_ampgrant_wire_v1_records_proto_rawDesc = "" +
 	"\x0eRecordMutation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x17\n" +
-	"\aend_key\x18\x03 \x01(\fR\x06endKey\"\xff\x01\n" +
+	"\aend_key\x18\x03 \x01(\fR\x06endKey\"\xb9\x02\n" +
 	"\rRecordCommand\x125\n" +
 	"\x05batch\x18\x01 \x01(\v2\x1d.ampgrant.wire.v1.RecordBatchH\x00R\x05batch\x12<\n" +
 	"\abilling\x18\x02 \x01(\v2 .ampgrant.wire.v1.BillingCommandH\x00R\abilling\x128\n" +
 	"\x06energy\x18\x03 \x01(\v2\x1e.ampgrant.wire.v1.EnergyReportH\x00R\x06energy\x127\n" +
-	"\x06events\x18\x04 \x01(\v2\x1d.ampgrant.wire.v1.EventReportH\x00R\x06eventsB\x06\n" +
-	"\x04kind\"\xa2\x02\n" +
+	"\x06events\x18\x04 \x01(\v2\x1d.ampgrant.wire.v1.EventReportH\x00R\x06events\x128\n" +
+	"\bremovals\x18\x05 \x01(\v2\x1a.ampgrant.wire.v1.RemovalsH\x00R\bremovalsB\x06\n" +
+	"\x04kind\"\xa5\x01\n" +
+	"\bRemovals\x12\x1f\n" +
+	"\vunix_micros\x18\x01 \x01(\x03R\n" +
+	"unixMicros\x12B\n" +
+	"\n" +
+	"connectors\x18\x02 \x03(\v2\".ampgrant.wire.v1.RemovedConnectorR\n" +
+	"connectors\x124\n" +
+	"\x06states\x18\x03 \x03(\v2\x1c.ampgrant.wire.v1.DepotEventR\x06states\"\x8f\x01\n" +
+	"\x10RemovedConnector\x12\x1d\n" +
+	"\n" +
+	"charger_id\x18\x01 \x01(\tR\tchargerId\x12!\n" +
+	"\fconnector_id\x18\x02 \x01(\rR\vconnectorId\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12#\n" +
+	"\rreport_number\x18\x04 \x01(\x04R\freportNumber\"\xa2\x02\n" +
 	"\vRecordEntry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vunix_micros\x18\x02 \x01(\x03R\n" +
@@ -1315,56 +1478,62 @@ func file_ampgrant_wire_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_ampgrant_wire_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ampgrant_wire_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_ampgrant_wire_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_ampgrant_wire_v1_records_proto_goTypes = []any{
 	(RecordResult_Code)(0),           // 0: ampgrant.wire.v1.RecordResult.Code
 	(*RecordBatch)(nil),              // 1: ampgrant.wire.v1.RecordBatch
 	(*RecordCondition)(nil),          // 2: ampgrant.wire.v1.RecordCondition
 	(*RecordMutation)(nil),           // 3: ampgrant.wire.v1.RecordMutation
 	(*RecordCommand)(nil),            // 4: ampgrant.wire.v1.RecordCommand
-	(*RecordEntry)(nil),              // 5: ampgrant.wire.v1.RecordEntry
-	(*RecordResult)(nil),             // 6: ampgrant.wire.v1.RecordResult
-	(*RecordRequests)(nil),           // 7: ampgrant.wire.v1.RecordRequests
-	(*RecordReplies)(nil),            // 8: ampgrant.wire.v1.RecordReplies
-	(*ListOrphansRequest)(nil),       // 9: ampgrant.wire.v1.ListOrphansRequest
-	(*ListOrphansResponse)(nil),      // 10: ampgrant.wire.v1.ListOrphansResponse
-	(*GetRecordPositionRequest)(nil), // 11: ampgrant.wire.v1.GetRecordPositionRequest
-	(*RecordPosition)(nil),           // 12: ampgrant.wire.v1.RecordPosition
-	(*ExportRecordsRequest)(nil),     // 13: ampgrant.wire.v1.ExportRecordsRequest
-	(*RecordChunk)(nil),              // 14: ampgrant.wire.v1.RecordChunk
-	(*RecordFrame)(nil),              // 15: ampgrant.wire.v1.RecordFrame
-	(*RecordMemberStatus)(nil),       // 16: ampgrant.wire.v1.RecordMemberStatus
-	(*RecordGroup)(nil),              // 17: ampgrant.wire.v1.RecordGroup
-	(*RecordGroupChange)(nil),        // 18: ampgrant.wire.v1.RecordGroupChange
-	(*BillingCommand)(nil),           // 19: ampgrant.wire.v1.BillingCommand
-	(*EnergyReport)(nil),             // 20: ampgrant.wire.v1.EnergyReport
-	(*EventReport)(nil),              // 21: ampgrant.wire.v1.EventReport
-	(*BillingResult)(nil),            // 22: ampgrant.wire.v1.BillingResult
-	(*OrphanedQueue)(nil),            // 23: ampgrant.wire.v1.OrphanedQueue
+	(*Removals)(nil),                 // 5: ampgrant.wire.v1.Removals
+	(*RemovedConnector)(nil),         // 6: ampgrant.wire.v1.RemovedConnector
+	(*RecordEntry)(nil),              // 7: ampgrant.wire.v1.RecordEntry
+	(*RecordResult)(nil),             // 8: ampgrant.wire.v1.RecordResult
+	(*RecordRequests)(nil),           // 9: ampgrant.wire.v1.RecordRequests
+	(*RecordReplies)(nil),            // 10: ampgrant.wire.v1.RecordReplies
+	(*ListOrphansRequest)(nil),       // 11: ampgrant.wire.v1.ListOrphansRequest
+	(*ListOrphansResponse)(nil),      // 12: ampgrant.wire.v1.ListOrphansResponse
+	(*GetRecordPositionRequest)(nil), // 13: ampgrant.wire.v1.GetRecordPositionRequest
+	(*RecordPosition)(nil),           // 14: ampgrant.wire.v1.RecordPosition
+	(*ExportRecordsRequest)(nil),     // 15: ampgrant.wire.v1.ExportRecordsRequest
+	(*RecordChunk)(nil),              // 16: ampgrant.wire.v1.RecordChunk
+	(*RecordFrame)(nil),              // 17: ampgrant.wire.v1.RecordFrame
+	(*RecordMemberStatus)(nil),       // 18: ampgrant.wire.v1.RecordMemberStatus
+	(*RecordGroup)(nil),              // 19: ampgrant.wire.v1.RecordGroup
+	(*RecordGroupChange)(nil),        // 20: ampgrant.wire.v1.RecordGroupChange
+	(*BillingCommand)(nil),           // 21: ampgrant.wire.v1.BillingCommand
+	(*EnergyReport)(nil),             // 22: ampgrant.wire.v1.EnergyReport
+	(*EventReport)(nil),              // 23: ampgrant.wire.v1.EventReport
+	(*DepotEvent)(nil),               // 24: ampgrant.wire.v1.DepotEvent
+	(*BillingResult)(nil),            // 25: ampgrant.wire.v1.BillingResult
+	(*OrphanedQueue)(nil),            // 26: ampgrant.wire.v1.OrphanedQueue
 }
 var file_ampgrant_wire_v1_records_proto_depIdxs = []int32{
 	2,  // 0: ampgrant.wire.v1.RecordBatch.conditions:type_name -> ampgrant.wire.v1.RecordCondition
 	3,  // 1: ampgrant.wire.v1.RecordBatch.mutations:type_name -> ampgrant.wire.v1.RecordMutation
 	1,  // 2: ampgrant.wire.v1.RecordCommand.batch:type_name -> ampgrant.wire.v1.RecordBatch
-	19, // 3: ampgrant.wire.v1.RecordCommand.billing:type_name -> ampgrant.wire.v1.BillingCommand
-	20, // 4: ampgrant.wire.v1.RecordCommand.energy:type_name -> ampgrant.wire.v1.EnergyReport
-	21, // 5: ampgrant.wire.v1.RecordCommand.events:type_name -> ampgrant.wire.v1.EventReport
-	4,  // 6: ampgrant.wire.v1.RecordEntry.commands:type_name -> ampgrant.wire.v1.RecordCommand
-	0,  // 7: ampgrant.wire.v1.RecordResult.code:type_name -> ampgrant.wire.v1.RecordResult.Code
-	22, // 8: ampgrant.wire.v1.RecordResult.billing:type_name -> ampgrant.wire.v1.BillingResult
-	4,  // 9: ampgrant.wire.v1.RecordRequests.commands:type_name -> ampgrant.wire.v1.RecordCommand
-	6,  // 10: ampgrant.wire.v1.RecordReplies.results:type_name -> ampgrant.wire.v1.RecordResult
-	23, // 11: ampgrant.wire.v1.ListOrphansResponse.queues:type_name -> ampgrant.wire.v1.OrphanedQueue
-	12, // 12: ampgrant.wire.v1.RecordFrame.start:type_name -> ampgrant.wire.v1.RecordPosition
-	3,  // 13: ampgrant.wire.v1.RecordFrame.records:type_name -> ampgrant.wire.v1.RecordMutation
-	12, // 14: ampgrant.wire.v1.RecordFrame.end:type_name -> ampgrant.wire.v1.RecordPosition
-	17, // 15: ampgrant.wire.v1.RecordGroupChange.previous:type_name -> ampgrant.wire.v1.RecordGroup
-	17, // 16: ampgrant.wire.v1.RecordGroupChange.next:type_name -> ampgrant.wire.v1.RecordGroup
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	21, // 3: ampgrant.wire.v1.RecordCommand.billing:type_name -> ampgrant.wire.v1.BillingCommand
+	22, // 4: ampgrant.wire.v1.RecordCommand.energy:type_name -> ampgrant.wire.v1.EnergyReport
+	23, // 5: ampgrant.wire.v1.RecordCommand.events:type_name -> ampgrant.wire.v1.EventReport
+	5,  // 6: ampgrant.wire.v1.RecordCommand.removals:type_name -> ampgrant.wire.v1.Removals
+	6,  // 7: ampgrant.wire.v1.Removals.connectors:type_name -> ampgrant.wire.v1.RemovedConnector
+	24, // 8: ampgrant.wire.v1.Removals.states:type_name -> ampgrant.wire.v1.DepotEvent
+	4,  // 9: ampgrant.wire.v1.RecordEntry.commands:type_name -> ampgrant.wire.v1.RecordCommand
+	0,  // 10: ampgrant.wire.v1.RecordResult.code:type_name -> ampgrant.wire.v1.RecordResult.Code
+	25, // 11: ampgrant.wire.v1.RecordResult.billing:type_name -> ampgrant.wire.v1.BillingResult
+	4,  // 12: ampgrant.wire.v1.RecordRequests.commands:type_name -> ampgrant.wire.v1.RecordCommand
+	8,  // 13: ampgrant.wire.v1.RecordReplies.results:type_name -> ampgrant.wire.v1.RecordResult
+	26, // 14: ampgrant.wire.v1.ListOrphansResponse.queues:type_name -> ampgrant.wire.v1.OrphanedQueue
+	14, // 15: ampgrant.wire.v1.RecordFrame.start:type_name -> ampgrant.wire.v1.RecordPosition
+	3,  // 16: ampgrant.wire.v1.RecordFrame.records:type_name -> ampgrant.wire.v1.RecordMutation
+	14, // 17: ampgrant.wire.v1.RecordFrame.end:type_name -> ampgrant.wire.v1.RecordPosition
+	19, // 18: ampgrant.wire.v1.RecordGroupChange.previous:type_name -> ampgrant.wire.v1.RecordGroup
+	19, // 19: ampgrant.wire.v1.RecordGroupChange.next:type_name -> ampgrant.wire.v1.RecordGroup
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_records_proto_init() }
@@ -1380,6 +1549,7 @@ func file_ampgrant_wire_v1_records_proto_init() {
 		(*RecordCommand_Billing)(nil),
 		(*RecordCommand_Energy)(nil),
 		(*RecordCommand_Events)(nil),
+		(*RecordCommand_Removals)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1387,7 +1557,7 @@ func file_ampgrant_wire_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_records_proto_rawDesc), len(file_ampgrant_wire_v1_records_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2405,8 +2405,10 @@ type AuditFilter struct {
 	BeforeNumber uint64 `protobuf:"varint,3,opt,name=before_number,json=beforeNumber,proto3" json:"before_number,omitempty"`
 	Limit        uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	// If set, entries are returned oldest first, starting above this number.
-	AfterNumber   *uint64 `protobuf:"varint,5,opt,name=after_number,json=afterNumber,proto3,oneof" json:"after_number,omitempty"`
-	Tier          string  `protobuf:"bytes,6,opt,name=tier,proto3" json:"tier,omitempty"`
+	AfterNumber *uint64 `protobuf:"varint,5,opt,name=after_number,json=afterNumber,proto3,oneof" json:"after_number,omitempty"`
+	Tier        string  `protobuf:"bytes,6,opt,name=tier,proto3" json:"tier,omitempty"`
+	// Leaves out each rule with labels that this depot did not have at the time of the entry.
+	LabelsDepotId string `protobuf:"bytes,7,opt,name=labels_depot_id,json=labelsDepotId,proto3" json:"labels_depot_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2483,6 +2485,13 @@ func (x *AuditFilter) GetTier() string {
 	return ""
 }
 
+func (x *AuditFilter) GetLabelsDepotId() string {
+	if x != nil {
+		return x.LabelsDepotId
+	}
+	return ""
+}
+
 type ReadResult struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Refusal  *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
@@ -2504,10 +2513,12 @@ type ReadResult struct {
 	AuditGaps         []*AuditGap     `protobuf:"bytes,16,rep,name=audit_gaps,json=auditGaps,proto3" json:"audit_gaps,omitempty"`
 	LatestAuditNumber uint64          `protobuf:"varint,17,opt,name=latest_audit_number,json=latestAuditNumber,proto3" json:"latest_audit_number,omitempty"`
 	// Where the page after a truncated one begins.
-	LastScannedAuditNumber uint64             `protobuf:"varint,110,opt,name=last_scanned_audit_number,json=lastScannedAuditNumber,proto3" json:"last_scanned_audit_number,omitempty"`
-	Devices                []*DeviceBinding   `protobuf:"bytes,20,rep,name=devices,proto3" json:"devices,omitempty"`
-	CapHistory             *CapHistoryResult  `protobuf:"bytes,70,opt,name=cap_history,json=capHistory,proto3" json:"cap_history,omitempty"`
-	Shortfalls             []*DepotShortfalls `protobuf:"bytes,71,rep,name=shortfalls,proto3" json:"shortfalls,omitempty"`
+	LastScannedAuditNumber uint64 `protobuf:"varint,110,opt,name=last_scanned_audit_number,json=lastScannedAuditNumber,proto3" json:"last_scanned_audit_number,omitempty"`
+	// The store has applied AuditFilter.labels_depot_id.
+	HasSelectedLabels bool               `protobuf:"varint,111,opt,name=has_selected_labels,json=hasSelectedLabels,proto3" json:"has_selected_labels,omitempty"`
+	Devices           []*DeviceBinding   `protobuf:"bytes,20,rep,name=devices,proto3" json:"devices,omitempty"`
+	CapHistory        *CapHistoryResult  `protobuf:"bytes,70,opt,name=cap_history,json=capHistory,proto3" json:"cap_history,omitempty"`
+	Shortfalls        []*DepotShortfalls `protobuf:"bytes,71,rep,name=shortfalls,proto3" json:"shortfalls,omitempty"`
 	// For a rule_id query: the depots in which the rule's next start is ahead.
 	ScheduledDepotIds []string `protobuf:"bytes,11,rep,name=scheduled_depot_ids,json=scheduledDepotIds,proto3" json:"scheduled_depot_ids,omitempty"`
 	// For a rule_id query of a rule with a total that has not ended.
@@ -2653,6 +2664,13 @@ func (x *ReadResult) GetLastScannedAuditNumber() uint64 {
 		return x.LastScannedAuditNumber
 	}
 	return 0
+}
+
+func (x *ReadResult) GetHasSelectedLabels() bool {
+	if x != nil {
+		return x.HasSelectedLabels
+	}
+	return false
 }
 
 func (x *ReadResult) GetDevices() []*DeviceBinding {
@@ -3582,15 +3600,16 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x12retired_device_ids\x18\x04 \x03(\fR\x10retiredDeviceIds\x12*\n" +
 	"\x11ocpp_device_state\x18\x05 \x01(\fR\x0focppDeviceState\x127\n" +
 	"\x18paused_until_unix_micros\x18_ \x01(\x03R\x15pausedUntilUnixMicros\x125\n" +
-	"\x17paced_until_unix_micros\x18` \x01(\x03R\x14pacedUntilUnixMicros\"\xc9\x01\n" +
+	"\x17paced_until_unix_micros\x18` \x01(\x03R\x14pacedUntilUnixMicros\"\xf1\x01\n" +
 	"\vAuditFilter\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12#\n" +
 	"\rbefore_number\x18\x03 \x01(\x04R\fbeforeNumber\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12&\n" +
 	"\fafter_number\x18\x05 \x01(\x04H\x00R\vafterNumber\x88\x01\x01\x12\x12\n" +
-	"\x04tier\x18\x06 \x01(\tR\x04tierB\x0f\n" +
-	"\r_after_number\"\xcd\t\n" +
+	"\x04tier\x18\x06 \x01(\tR\x04tier\x12&\n" +
+	"\x0flabels_depot_id\x18\a \x01(\tR\rlabelsDepotIdB\x0f\n" +
+	"\r_after_number\"\xfd\t\n" +
 	"\n" +
 	"ReadResult\x123\n" +
 	"\arefusal\x18\x01 \x01(\v2\x19.ampgrant.wire.v1.RefusalR\arefusal\x12\x1a\n" +
@@ -3609,7 +3628,8 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"audit_gaps\x18\x10 \x03(\v2\x1a.ampgrant.wire.v1.AuditGapR\tauditGaps\x12.\n" +
 	"\x13latest_audit_number\x18\x11 \x01(\x04R\x11latestAuditNumber\x129\n" +
-	"\x19last_scanned_audit_number\x18n \x01(\x04R\x16lastScannedAuditNumber\x129\n" +
+	"\x19last_scanned_audit_number\x18n \x01(\x04R\x16lastScannedAuditNumber\x12.\n" +
+	"\x13has_selected_labels\x18o \x01(\bR\x11hasSelectedLabels\x129\n" +
 	"\adevices\x18\x14 \x03(\v2\x1f.ampgrant.wire.v1.DeviceBindingR\adevices\x12C\n" +
 	"\vcap_history\x18F \x01(\v2\".ampgrant.wire.v1.CapHistoryResultR\n" +
 	"capHistory\x12A\n" +

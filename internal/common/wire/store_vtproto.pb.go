@@ -919,6 +919,7 @@ func (m *AuditFilter) CloneVT() *AuditFilter {
 	r.BeforeNumber = m.BeforeNumber
 	r.Limit = m.Limit
 	r.Tier = m.Tier
+	r.LabelsDepotId = m.LabelsDepotId
 	if rhs := m.AfterNumber; rhs != nil {
 		tmpVal := *rhs
 		r.AfterNumber = &tmpVal
@@ -947,6 +948,7 @@ func (m *ReadResult) CloneVT() *ReadResult {
 	r.DryRunResult = m.DryRunResult.CloneVT()
 	r.LatestAuditNumber = m.LatestAuditNumber
 	r.LastScannedAuditNumber = m.LastScannedAuditNumber
+	r.HasSelectedLabels = m.HasSelectedLabels
 	r.CapHistory = m.CapHistory.CloneVT()
 	r.Total = m.Total.CloneVT()
 	r.Recovery = m.Recovery.CloneVT()
@@ -2795,6 +2797,9 @@ func (this *AuditFilter) EqualVT(that *AuditFilter) bool {
 	if this.Tier != that.Tier {
 		return false
 	}
+	if this.LabelsDepotId != that.LabelsDepotId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2985,6 +2990,9 @@ func (this *ReadResult) EqualVT(that *ReadResult) bool {
 		}
 	}
 	if this.LastScannedAuditNumber != that.LastScannedAuditNumber {
+		return false
+	}
+	if this.HasSelectedLabels != that.HasSelectedLabels {
 		return false
 	}
 	if !this.Recovery.EqualVT(that.Recovery) {
@@ -5574,6 +5582,13 @@ func (m *AuditFilter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LabelsDepotId) > 0 {
+		i -= len(m.LabelsDepotId)
+		copy(dAtA[i:], m.LabelsDepotId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LabelsDepotId)))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if len(m.Tier) > 0 {
 		i -= len(m.Tier)
 		copy(dAtA[i:], m.Tier)
@@ -5677,6 +5692,18 @@ func (m *ReadResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.HasSelectedLabels {
+		i--
+		if m.HasSelectedLabels {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.LastScannedAuditNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastScannedAuditNumber))
@@ -7542,6 +7569,10 @@ func (m *AuditFilter) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.LabelsDepotId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7646,6 +7677,9 @@ func (m *ReadResult) SizeVT() (n int) {
 	}
 	if m.LastScannedAuditNumber != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastScannedAuditNumber))
+	}
+	if m.HasSelectedLabels {
+		n += 3
 	}
 	if m.Recovery != nil {
 		l = m.Recovery.SizeVT()
@@ -13552,6 +13586,38 @@ func (m *AuditFilter) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Tier = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LabelsDepotId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LabelsDepotId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14209,6 +14275,26 @@ func (m *ReadResult) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSelectedLabels", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasSelectedLabels = bool(v != 0)
 		case 140:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Recovery", wireType)
