@@ -178,7 +178,9 @@ type Attachment struct {
 	// The connection is a standby session, beside a connection to another gateway.
 	IsStandby bool `protobuf:"varint,6,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
 	// From the connection's Hello. A standby session has none.
-	Capabilities  []chargerpb.Capability `protobuf:"varint,7,rep,packed,name=capabilities,proto3,enum=ampgrant.charger.v1.Capability" json:"capabilities,omitempty"`
+	Capabilities []chargerpb.Capability `protobuf:"varint,7,rep,packed,name=capabilities,proto3,enum=ampgrant.charger.v1.Capability" json:"capabilities,omitempty"`
+	// The depot's highest epoch that the gateway has seen below the claim's generation_revision, or 0.
+	LostEpoch     uint64 `protobuf:"varint,8,opt,name=lost_epoch,json=lostEpoch,proto3" json:"lost_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -260,6 +262,13 @@ func (x *Attachment) GetCapabilities() []chargerpb.Capability {
 		return x.Capabilities
 	}
 	return nil
+}
+
+func (x *Attachment) GetLostEpoch() uint64 {
+	if x != nil {
+		return x.LostEpoch
+	}
+	return 0
 }
 
 type RelayedStatus struct {
@@ -420,8 +429,10 @@ type Claim struct {
 	Digest []byte `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"`
 	// charger_ids and devices are left out, since the gateway probably has them from the depot's previous owner.
 	OmitsChargers bool `protobuf:"varint,7,opt,name=omits_chargers,json=omitsChargers,proto3" json:"omits_chargers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// As in an Assignment.
+	GenerationRevision uint64 `protobuf:"varint,8,opt,name=generation_revision,json=generationRevision,proto3" json:"generation_revision,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
@@ -501,6 +512,13 @@ func (x *Claim) GetOmitsChargers() bool {
 		return x.OmitsChargers
 	}
 	return false
+}
+
+func (x *Claim) GetGenerationRevision() uint64 {
+	if x != nil {
+		return x.GenerationRevision
+	}
+	return 0
 }
 
 // ClaimedDevices tells a gateway which devices the owner would refuse, so that they do not reach the CSMS.
@@ -657,7 +675,7 @@ const file_ampgrant_wire_v1_relay_proto_rawDesc = "" +
 	"\vping_number\x18\x04 \x01(\x04R\n" +
 	"pingNumber\x12'\n" +
 	"\x0faccepts_digests\x18\x05 \x01(\bR\x0eacceptsDigests\x127\n" +
-	"\x18unknown_digest_depot_ids\x18\x06 \x03(\tR\x15unknownDigestDepotIds\"\x82\x02\n" +
+	"\x18unknown_digest_depot_ids\x18\x06 \x03(\tR\x15unknownDigestDepotIds\"\xa1\x02\n" +
 	"\n" +
 	"Attachment\x12#\n" +
 	"\rconnection_id\x18\x01 \x01(\x04R\fconnectionId\x12\x19\n" +
@@ -668,7 +686,9 @@ const file_ampgrant_wire_v1_relay_proto_rawDesc = "" +
 	"\tdevice_id\x18\x05 \x01(\fR\bdeviceId\x12\x1d\n" +
 	"\n" +
 	"is_standby\x18\x06 \x01(\bR\tisStandby\x12C\n" +
-	"\fcapabilities\x18\a \x03(\x0e2\x1f.ampgrant.charger.v1.CapabilityR\fcapabilities\"i\n" +
+	"\fcapabilities\x18\a \x03(\x0e2\x1f.ampgrant.charger.v1.CapabilityR\fcapabilities\x12\x1d\n" +
+	"\n" +
+	"lost_epoch\x18\b \x01(\x04R\tlostEpoch\"i\n" +
 	"\rRelayedStatus\x12#\n" +
 	"\rconnection_id\x18\x01 \x01(\x04R\fconnectionId\x123\n" +
 	"\x06status\x18\x02 \x01(\v2\x1b.ampgrant.charger.v1.StatusR\x06status\"\xa0\x02\n" +
@@ -682,7 +702,7 @@ const file_ampgrant_wire_v1_relay_proto_rawDesc = "" +
 	"\x13sole_connection_ids\x18\x04 \x03(\x04R\x11soleConnectionIds\x12*\n" +
 	"\x11round_trip_micros\x18\x06 \x01(\x03R\x0froundTripMicros\x12\x1f\n" +
 	"\vunix_micros\x18\x14 \x01(\x03R\n" +
-	"unixMicrosJ\x04\b\x05\x10\x06\"\xf0\x01\n" +
+	"unixMicrosJ\x04\b\x05\x10\x06\"\xa1\x02\n" +
 	"\x05Claim\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -691,7 +711,8 @@ const file_ampgrant_wire_v1_relay_proto_rawDesc = "" +
 	"\breleased\x18\x04 \x01(\bR\breleased\x12:\n" +
 	"\adevices\x18\x05 \x03(\v2 .ampgrant.wire.v1.ClaimedDevicesR\adevices\x12\x16\n" +
 	"\x06digest\x18\x06 \x01(\fR\x06digest\x12%\n" +
-	"\x0eomits_chargers\x18\a \x01(\bR\romitsChargers\"\x99\x01\n" +
+	"\x0eomits_chargers\x18\a \x01(\bR\romitsChargers\x12/\n" +
+	"\x13generation_revision\x18\b \x01(\x04R\x12generationRevision\"\x99\x01\n" +
 	"\x0eClaimedDevices\x12\x1d\n" +
 	"\n" +
 	"charger_id\x18\x01 \x01(\tR\tchargerId\x12\x1b\n" +

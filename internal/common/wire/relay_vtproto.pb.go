@@ -73,6 +73,7 @@ func (m *Attachment) CloneVT() *Attachment {
 	r.Epoch = m.Epoch
 	r.ChargerId = m.ChargerId
 	r.IsStandby = m.IsStandby
+	r.LostEpoch = m.LostEpoch
 	if rhs := m.DeviceId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -165,6 +166,7 @@ func (m *Claim) CloneVT() *Claim {
 	r.Epoch = m.Epoch
 	r.Released = m.Released
 	r.OmitsChargers = m.OmitsChargers
+	r.GenerationRevision = m.GenerationRevision
 	if rhs := m.ChargerIds; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -358,6 +360,9 @@ func (this *Attachment) EqualVT(that *Attachment) bool {
 			return false
 		}
 	}
+	if this.LostEpoch != that.LostEpoch {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -507,6 +512,9 @@ func (this *Claim) EqualVT(that *Claim) bool {
 		return false
 	}
 	if this.OmitsChargers != that.OmitsChargers {
+		return false
+	}
+	if this.GenerationRevision != that.GenerationRevision {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -717,6 +725,11 @@ func (m *Attachment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LostEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostEpoch))
+		i--
+		dAtA[i] = 0x40
 	}
 	if len(m.Capabilities) > 0 {
 		var pksize2 int
@@ -966,6 +979,11 @@ func (m *Claim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GenerationRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GenerationRevision))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.OmitsChargers {
 		i--
@@ -1280,6 +1298,9 @@ func (m *Attachment) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.LostEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1379,6 +1400,9 @@ func (m *Claim) SizeVT() (n int) {
 	}
 	if m.OmitsChargers {
 		n += 2
+	}
+	if m.GenerationRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GenerationRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1973,6 +1997,25 @@ func (m *Attachment) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Capabilities", wireType)
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostEpoch", wireType)
+			}
+			m.LostEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -2582,6 +2625,25 @@ func (m *Claim) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OmitsChargers = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GenerationRevision", wireType)
+			}
+			m.GenerationRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GenerationRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -675,9 +675,13 @@ type Assignment struct {
 	// Only beside is_unconfirmed. No lease may be extended past their first start.
 	LostCaps *LostCaps `protobuf:"bytes,141,opt,name=lost_caps,json=lostCaps,proto3" json:"lost_caps,omitempty"`
 	// The owner is a site node, and the depot gets no other until it has stopped (D8).
-	IsDelegated   bool `protobuf:"varint,40,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDelegated bool `protobuf:"varint,40,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
+	// The first revision of an unconfirmed restore that may lack writes, or 0.
+	GenerationRevision uint64 `protobuf:"varint,142,opt,name=generation_revision,json=generationRevision,proto3" json:"generation_revision,omitempty"`
+	// The highest epoch whose witness lost_caps rests on. A later one below generation_revision may have secured other caps.
+	WitnessedEpoch uint64 `protobuf:"varint,143,opt,name=witnessed_epoch,json=witnessedEpoch,proto3" json:"witnessed_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -778,6 +782,20 @@ func (x *Assignment) GetIsDelegated() bool {
 		return x.IsDelegated
 	}
 	return false
+}
+
+func (x *Assignment) GetGenerationRevision() uint64 {
+	if x != nil {
+		return x.GenerationRevision
+	}
+	return 0
+}
+
+func (x *Assignment) GetWitnessedEpoch() uint64 {
+	if x != nil {
+		return x.WitnessedEpoch
+	}
+	return 0
 }
 
 // DrainingCharger was removed, moved, rephased or retired, and counts where it
@@ -1479,7 +1497,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x11saved_unix_micros\x18_ \x01(\x03R\x0fsavedUnixMicros\x124\n" +
 	"\x05clock\x18n \x01(\v2\x1e.ampgrant.wire.v1.ClockReadingR\x05clock\x12=\n" +
 	"\bplanning\x18\xaa\x01 \x01(\v2 .ampgrant.wire.v1.PlanningUpdateR\bplanning\x12E\n" +
-	"\x0fopen_delegation\x18( \x01(\v2\x1c.ampgrant.wire.v1.DelegationR\x0eopenDelegation\"\xf7\x03\n" +
+	"\x0fopen_delegation\x18( \x01(\v2\x1c.ampgrant.wire.v1.DelegationR\x0eopenDelegation\"\xd3\x04\n" +
 	"\n" +
 	"Assignment\x12-\n" +
 	"\x05depot\x18\x01 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x05depot\x12=\n" +
@@ -1492,7 +1510,9 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x19are_sum_ceilings_outdated\x18\r \x01(\bR\x16areSumCeilingsOutdated\x123\n" +
 	"\x16step_free_sum_ceilings\x18\x0f \x03(\x05R\x13stepFreeSumCeilings\x128\n" +
 	"\tlost_caps\x18\x8d\x01 \x01(\v2\x1a.ampgrant.wire.v1.LostCapsR\blostCaps\x12!\n" +
-	"\fis_delegated\x18( \x01(\bR\visDelegatedJ\x04\bQ\x10R\"\xfd\x01\n" +
+	"\fis_delegated\x18( \x01(\bR\visDelegated\x120\n" +
+	"\x13generation_revision\x18\x8e\x01 \x01(\x04R\x12generationRevision\x12(\n" +
+	"\x0fwitnessed_epoch\x18\x8f\x01 \x01(\x04R\x0ewitnessedEpochJ\x04\bQ\x10R\"\xfd\x01\n" +
 	"\x0fDrainingCharger\x123\n" +
 	"\acharger\x18\x01 \x01(\v2\x19.ampgrant.wire.v1.ChargerR\acharger\x12\x1f\n" +
 	"\vcircuit_ids\x18\x02 \x03(\tR\n" +

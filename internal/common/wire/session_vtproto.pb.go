@@ -234,6 +234,8 @@ func (m *Assignment) CloneVT() *Assignment {
 	r.AreSumCeilingsOutdated = m.AreSumCeilingsOutdated
 	r.LostCaps = m.LostCaps.CloneVT()
 	r.IsDelegated = m.IsDelegated
+	r.GenerationRevision = m.GenerationRevision
+	r.WitnessedEpoch = m.WitnessedEpoch
 	if rhs := m.Draining; rhs != nil {
 		tmpContainer := make([]*DrainingCharger, len(rhs))
 		for k, v := range rhs {
@@ -890,6 +892,12 @@ func (this *Assignment) EqualVT(that *Assignment) bool {
 		return false
 	}
 	if !this.LostCaps.EqualVT(that.LostCaps) {
+		return false
+	}
+	if this.GenerationRevision != that.GenerationRevision {
+		return false
+	}
+	if this.WitnessedEpoch != that.WitnessedEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1816,6 +1824,20 @@ func (m *Assignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WitnessedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WitnessedEpoch))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.GenerationRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GenerationRevision))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.LostCaps != nil {
 		size, err := m.LostCaps.MarshalToSizedBufferVT(dAtA[:i])
@@ -2844,6 +2866,12 @@ func (m *Assignment) SizeVT() (n int) {
 	if m.LostCaps != nil {
 		l = m.LostCaps.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.GenerationRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GenerationRevision))
+	}
+	if m.WitnessedEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WitnessedEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5120,6 +5148,44 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 142:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GenerationRevision", wireType)
+			}
+			m.GenerationRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GenerationRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 143:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessedEpoch", wireType)
+			}
+			m.WitnessedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WitnessedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
