@@ -36,6 +36,7 @@ func (m *Reading) CloneVT() *Reading {
 	r.PeriodMicros = m.PeriodMicros
 	r.IncludesChargers = m.IncludesChargers
 	r.Estimate = m.Estimate.CloneVT()
+	r.DeadlineMicros = m.DeadlineMicros
 	r.BackSumMicros = m.BackSumMicros
 	if rhs := m.Amps; rhs != nil {
 		tmpContainer := make([]int32, len(rhs))
@@ -242,6 +243,9 @@ func (this *Reading) EqualVT(that *Reading) bool {
 	if this.BackSumMicros != that.BackSumMicros {
 		return false
 	}
+	if this.DeadlineMicros != that.DeadlineMicros {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -402,6 +406,13 @@ func (m *Reading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DeadlineMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeadlineMicros))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.BackSumMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackSumMicros))
@@ -906,6 +917,9 @@ func (m *Reading) SizeVT() (n int) {
 	}
 	if m.BackSumMicros != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackSumMicros))
+	}
+	if m.DeadlineMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeadlineMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1595,6 +1609,25 @@ func (m *Reading) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BackSumMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadlineMicros", wireType)
+			}
+			m.DeadlineMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeadlineMicros |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

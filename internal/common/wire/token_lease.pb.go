@@ -72,7 +72,9 @@ type TokenLeaseGrant struct {
 	// The lease starts when the request was sent, and covers only a directory of at least this revision.
 	MinRevision uint64 `protobuf:"varint,1,opt,name=min_revision,json=minRevision,proto3" json:"min_revision,omitempty"`
 	// The leases of all api nodes that may not have ended, in name order.
-	Leases        []*TokenLease `protobuf:"bytes,2,rep,name=leases,proto3" json:"leases,omitempty"`
+	Leases []*TokenLease `protobuf:"bytes,2,rep,name=leases,proto3" json:"leases,omitempty"`
+	// The store's clock without its steps back, or 0 if the leader does not know it.
+	ClockMicros   int64 `protobuf:"varint,3,opt,name=clock_micros,json=clockMicros,proto3" json:"clock_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,6 +121,13 @@ func (x *TokenLeaseGrant) GetLeases() []*TokenLease {
 		return x.Leases
 	}
 	return nil
+}
+
+func (x *TokenLeaseGrant) GetClockMicros() int64 {
+	if x != nil {
+		return x.ClockMicros
+	}
+	return 0
 }
 
 type TokenLease struct {
@@ -188,10 +197,11 @@ const file_ampgrant_wire_v1_token_lease_proto_rawDesc = "" +
 	"\n" +
 	"\"ampgrant/wire/v1/token_lease.proto\x12\x10ampgrant.wire.v1\"/\n" +
 	"\x11TokenLeaseRequest\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x04R\brevision\"j\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\"\x8d\x01\n" +
 	"\x0fTokenLeaseGrant\x12!\n" +
 	"\fmin_revision\x18\x01 \x01(\x04R\vminRevision\x124\n" +
-	"\x06leases\x18\x02 \x03(\v2\x1c.ampgrant.wire.v1.TokenLeaseR\x06leases\"p\n" +
+	"\x06leases\x18\x02 \x03(\v2\x1c.ampgrant.wire.v1.TokenLeaseR\x06leases\x12!\n" +
+	"\fclock_micros\x18\x03 \x01(\x03R\vclockMicros\"p\n" +
 	"\n" +
 	"TokenLease\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12\x1a\n" +

@@ -42,6 +42,7 @@ func (m *TokenLeaseGrant) CloneVT() *TokenLeaseGrant {
 	}
 	r := new(TokenLeaseGrant)
 	r.MinRevision = m.MinRevision
+	r.ClockMicros = m.ClockMicros
 	if rhs := m.Leases; rhs != nil {
 		tmpContainer := make([]*TokenLease, len(rhs))
 		for k, v := range rhs {
@@ -123,6 +124,9 @@ func (this *TokenLeaseGrant) EqualVT(that *TokenLeaseGrant) bool {
 				return false
 			}
 		}
+	}
+	if this.ClockMicros != that.ClockMicros {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -227,6 +231,11 @@ func (m *TokenLeaseGrant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClockMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockMicros))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Leases) > 0 {
 		for iNdEx := len(m.Leases) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Leases[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -324,6 +333,9 @@ func (m *TokenLeaseGrant) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ClockMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -501,6 +513,25 @@ func (m *TokenLeaseGrant) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockMicros", wireType)
+			}
+			m.ClockMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -137,6 +137,10 @@ const (
 	AheadCallTimesByArrival = Behavior(Version5)
 	// AdditionsKeepVerification lets a held depot stay verified when a charger is added to it.
 	AdditionsKeepVerification = Behavior(Version5)
+	// ReadingsWithoutDeadlines saves a reading of any age, and orders a slow meter's readings as if they had no period.
+	ReadingsWithoutDeadlines = Behavior(Version5)
+	// WholeSecondRepeats repeats a slow meter's reading only at whole seconds, and so up to a second short of its period.
+	WholeSecondRepeats = Behavior(Version5)
 )
 
 // The behaviours of the record store that end with v0.5.0. They apply by the format version of a record entry.
