@@ -94,9 +94,11 @@ type EnergyReport struct {
 	// Empty without a tariff.
 	Currency string `protobuf:"bytes,8,opt,name=currency,proto3" json:"currency,omitempty"`
 	// In the order of time, and without overlaps.
-	Prices        []*EnergyPrice `protobuf:"bytes,9,rep,name=prices,proto3" json:"prices,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Prices []*EnergyPrice `protobuf:"bytes,9,rep,name=prices,proto3" json:"prices,omitempty"`
+	// Set by the store: what a site node has reported of chargers that are now in other depots.
+	MovedConnectors []*ConnectorReadings `protobuf:"bytes,10,rep,name=moved_connectors,json=movedConnectors,proto3" json:"moved_connectors,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *EnergyReport) Reset() {
@@ -188,6 +190,13 @@ func (x *EnergyReport) GetCurrency() string {
 func (x *EnergyReport) GetPrices() []*EnergyPrice {
 	if x != nil {
 		return x.Prices
+	}
+	return nil
+}
+
+func (x *EnergyReport) GetMovedConnectors() []*ConnectorReadings {
+	if x != nil {
+		return x.MovedConnectors
 	}
 	return nil
 }
@@ -708,7 +717,9 @@ type ChargingSession struct {
 	VehicleId         string        `protobuf:"bytes,9,opt,name=vehicle_id,json=vehicleId,proto3" json:"vehicle_id,omitempty"`
 	Amount            *EnergyAmount `protobuf:"bytes,10,opt,name=amount,proto3" json:"amount,omitempty"`
 	// Only in an EnergyPage.
-	TimeZone      string `protobuf:"bytes,11,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
+	TimeZone string `protobuf:"bytes,11,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
+	// Never in an EnergyPage. 0 if the session has none, or was last written before version 6.
+	SessionId     uint64 `protobuf:"fixed64,12,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -820,6 +831,13 @@ func (x *ChargingSession) GetTimeZone() string {
 	return ""
 }
 
+func (x *ChargingSession) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
 // EnergyInterval is a quarter of an hour. It is stored without start.
 type EnergyInterval struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -899,9 +917,11 @@ type ConnectorAccount struct {
 	// Oldest first.
 	Sessions []*SessionAccount `protobuf:"bytes,3,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	// The register before the first session.
-	FirstIdle     *IdleAccount `protobuf:"bytes,5,opt,name=first_idle,json=firstIdle,proto3" json:"first_idle,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstIdle *IdleAccount `protobuf:"bytes,5,opt,name=first_idle,json=firstIdle,proto3" json:"first_idle,omitempty"`
+	// The latest depots that have had a session here before another one reported, oldest first.
+	FormerDepotIds []string `protobuf:"bytes,6,rep,name=former_depot_ids,json=formerDepotIds,proto3" json:"former_depot_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ConnectorAccount) Reset() {
@@ -965,6 +985,13 @@ func (x *ConnectorAccount) GetSessions() []*SessionAccount {
 func (x *ConnectorAccount) GetFirstIdle() *IdleAccount {
 	if x != nil {
 		return x.FirstIdle
+	}
+	return nil
+}
+
+func (x *ConnectorAccount) GetFormerDepotIds() []string {
+	if x != nil {
+		return x.FormerDepotIds
 	}
 	return nil
 }
@@ -1652,7 +1679,7 @@ var File_ampgrant_wire_v1_energy_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_energy_proto_rawDesc = "" +
 	"\n" +
-	"\x1dampgrant/wire/v1/energy.proto\x12\x10ampgrant.wire.v1\"\x88\x03\n" +
+	"\x1dampgrant/wire/v1/energy.proto\x12\x10ampgrant.wire.v1\"\xd8\x03\n" +
 	"\fEnergyReport\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -1666,7 +1693,9 @@ const file_ampgrant_wire_v1_energy_proto_rawDesc = "" +
 	"\n" +
 	"base_loads\x18\a \x03(\v2\x1d.ampgrant.wire.v1.BaseLoadSumR\tbaseLoads\x12\x1a\n" +
 	"\bcurrency\x18\b \x01(\tR\bcurrency\x125\n" +
-	"\x06prices\x18\t \x03(\v2\x1d.ampgrant.wire.v1.EnergyPriceR\x06prices\"\xaa\x01\n" +
+	"\x06prices\x18\t \x03(\v2\x1d.ampgrant.wire.v1.EnergyPriceR\x06prices\x12N\n" +
+	"\x10moved_connectors\x18\n" +
+	" \x03(\v2#.ampgrant.wire.v1.ConnectorReadingsR\x0fmovedConnectors\"\xaa\x01\n" +
 	"\fDepotContext\x12\x1b\n" +
 	"\ttime_zone\x18\x01 \x01(\tR\btimeZone\x12B\n" +
 	"\x06labels\x18\x02 \x03(\v2*.ampgrant.wire.v1.DepotContext.LabelsEntryR\x06labels\x1a9\n" +
@@ -1712,7 +1741,7 @@ const file_ampgrant_wire_v1_energy_proto_rawDesc = "" +
 	"\festimated_wh\x18\x02 \x01(\x03R\vestimatedWh\x12\x1b\n" +
 	"\tpriced_wh\x18\x03 \x01(\x03R\bpricedWh\x12\x12\n" +
 	"\x04cost\x18\x04 \x01(\x01R\x04cost\x12\x1a\n" +
-	"\bcurrency\x18\x05 \x01(\tR\bcurrency\"\x87\x03\n" +
+	"\bcurrency\x18\x05 \x01(\tR\bcurrency\"\xa6\x03\n" +
 	"\x0fChargingSession\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x1d\n" +
@@ -1727,19 +1756,22 @@ const file_ampgrant_wire_v1_energy_proto_rawDesc = "" +
 	"vehicle_id\x18\t \x01(\tR\tvehicleId\x126\n" +
 	"\x06amount\x18\n" +
 	" \x01(\v2\x1e.ampgrant.wire.v1.EnergyAmountR\x06amount\x12\x1b\n" +
-	"\ttime_zone\x18\v \x01(\tR\btimeZone\"\xbf\x01\n" +
+	"\ttime_zone\x18\v \x01(\tR\btimeZone\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\f \x01(\x06R\tsessionId\"\xbf\x01\n" +
 	"\x0eEnergyInterval\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x126\n" +
 	"\x06amount\x18\x02 \x01(\v2\x1e.ampgrant.wire.v1.EnergyAmountR\x06amount\x123\n" +
 	"\x16base_load_watt_seconds\x18\x03 \x01(\x03R\x13baseLoadWattSeconds\x12*\n" +
-	"\x11base_load_seconds\x18\x04 \x01(\rR\x0fbaseLoadSeconds\"\xee\x01\n" +
+	"\x11base_load_seconds\x18\x04 \x01(\rR\x0fbaseLoadSeconds\"\x98\x02\n" +
 	"\x10ConnectorAccount\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\rreport_number\x18\x04 \x01(\x04R\freportNumber\x12#\n" +
 	"\rsession_count\x18\x02 \x01(\x04R\fsessionCount\x12<\n" +
 	"\bsessions\x18\x03 \x03(\v2 .ampgrant.wire.v1.SessionAccountR\bsessions\x12<\n" +
 	"\n" +
-	"first_idle\x18\x05 \x01(\v2\x1d.ampgrant.wire.v1.IdleAccountR\tfirstIdle\"n\n" +
+	"first_idle\x18\x05 \x01(\v2\x1d.ampgrant.wire.v1.IdleAccountR\tfirstIdle\x12(\n" +
+	"\x10former_depot_ids\x18\x06 \x03(\tR\x0eformerDepotIds\"n\n" +
 	"\vIdleAccount\x12\x1f\n" +
 	"\vunix_micros\x18\x01 \x01(\x03R\n" +
 	"unixMicros\x12\x1f\n" +
@@ -1854,29 +1886,30 @@ var file_ampgrant_wire_v1_energy_proto_depIdxs = []int32{
 	5,  // 1: ampgrant.wire.v1.EnergyReport.connectors:type_name -> ampgrant.wire.v1.ConnectorReadings
 	4,  // 2: ampgrant.wire.v1.EnergyReport.base_loads:type_name -> ampgrant.wire.v1.BaseLoadSum
 	3,  // 3: ampgrant.wire.v1.EnergyReport.prices:type_name -> ampgrant.wire.v1.EnergyPrice
-	21, // 4: ampgrant.wire.v1.DepotContext.labels:type_name -> ampgrant.wire.v1.DepotContext.LabelsEntry
-	6,  // 5: ampgrant.wire.v1.ConnectorReadings.readings:type_name -> ampgrant.wire.v1.SessionReading
-	7,  // 6: ampgrant.wire.v1.ConnectorReadings.idle_readings:type_name -> ampgrant.wire.v1.IdleReading
-	8,  // 7: ampgrant.wire.v1.ChargingSession.amount:type_name -> ampgrant.wire.v1.EnergyAmount
-	8,  // 8: ampgrant.wire.v1.EnergyInterval.amount:type_name -> ampgrant.wire.v1.EnergyAmount
-	13, // 9: ampgrant.wire.v1.ConnectorAccount.sessions:type_name -> ampgrant.wire.v1.SessionAccount
-	12, // 10: ampgrant.wire.v1.ConnectorAccount.first_idle:type_name -> ampgrant.wire.v1.IdleAccount
-	6,  // 11: ampgrant.wire.v1.SessionAccount.reading:type_name -> ampgrant.wire.v1.SessionReading
-	12, // 12: ampgrant.wire.v1.SessionAccount.idle:type_name -> ampgrant.wire.v1.IdleAccount
-	14, // 13: ampgrant.wire.v1.FormerReports.positions:type_name -> ampgrant.wire.v1.DepotAccount
-	17, // 14: ampgrant.wire.v1.ConnectorHandovers.handovers:type_name -> ampgrant.wire.v1.ConnectorHandover
-	6,  // 15: ampgrant.wire.v1.ConnectorHandover.first_reading:type_name -> ampgrant.wire.v1.SessionReading
-	6,  // 16: ampgrant.wire.v1.ConnectorHandover.former_reading:type_name -> ampgrant.wire.v1.SessionReading
-	13, // 17: ampgrant.wire.v1.ConnectorHandover.former_session:type_name -> ampgrant.wire.v1.SessionAccount
-	0,  // 18: ampgrant.wire.v1.EnergyQuery.kind:type_name -> ampgrant.wire.v1.EnergyQuery.Kind
-	22, // 19: ampgrant.wire.v1.EnergyQuery.token_labels:type_name -> ampgrant.wire.v1.EnergyQuery.TokenLabelsEntry
-	10, // 20: ampgrant.wire.v1.EnergyPage.intervals:type_name -> ampgrant.wire.v1.EnergyInterval
-	9,  // 21: ampgrant.wire.v1.EnergyPage.sessions:type_name -> ampgrant.wire.v1.ChargingSession
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	5,  // 4: ampgrant.wire.v1.EnergyReport.moved_connectors:type_name -> ampgrant.wire.v1.ConnectorReadings
+	21, // 5: ampgrant.wire.v1.DepotContext.labels:type_name -> ampgrant.wire.v1.DepotContext.LabelsEntry
+	6,  // 6: ampgrant.wire.v1.ConnectorReadings.readings:type_name -> ampgrant.wire.v1.SessionReading
+	7,  // 7: ampgrant.wire.v1.ConnectorReadings.idle_readings:type_name -> ampgrant.wire.v1.IdleReading
+	8,  // 8: ampgrant.wire.v1.ChargingSession.amount:type_name -> ampgrant.wire.v1.EnergyAmount
+	8,  // 9: ampgrant.wire.v1.EnergyInterval.amount:type_name -> ampgrant.wire.v1.EnergyAmount
+	13, // 10: ampgrant.wire.v1.ConnectorAccount.sessions:type_name -> ampgrant.wire.v1.SessionAccount
+	12, // 11: ampgrant.wire.v1.ConnectorAccount.first_idle:type_name -> ampgrant.wire.v1.IdleAccount
+	6,  // 12: ampgrant.wire.v1.SessionAccount.reading:type_name -> ampgrant.wire.v1.SessionReading
+	12, // 13: ampgrant.wire.v1.SessionAccount.idle:type_name -> ampgrant.wire.v1.IdleAccount
+	14, // 14: ampgrant.wire.v1.FormerReports.positions:type_name -> ampgrant.wire.v1.DepotAccount
+	17, // 15: ampgrant.wire.v1.ConnectorHandovers.handovers:type_name -> ampgrant.wire.v1.ConnectorHandover
+	6,  // 16: ampgrant.wire.v1.ConnectorHandover.first_reading:type_name -> ampgrant.wire.v1.SessionReading
+	6,  // 17: ampgrant.wire.v1.ConnectorHandover.former_reading:type_name -> ampgrant.wire.v1.SessionReading
+	13, // 18: ampgrant.wire.v1.ConnectorHandover.former_session:type_name -> ampgrant.wire.v1.SessionAccount
+	0,  // 19: ampgrant.wire.v1.EnergyQuery.kind:type_name -> ampgrant.wire.v1.EnergyQuery.Kind
+	22, // 20: ampgrant.wire.v1.EnergyQuery.token_labels:type_name -> ampgrant.wire.v1.EnergyQuery.TokenLabelsEntry
+	10, // 21: ampgrant.wire.v1.EnergyPage.intervals:type_name -> ampgrant.wire.v1.EnergyInterval
+	9,  // 22: ampgrant.wire.v1.EnergyPage.sessions:type_name -> ampgrant.wire.v1.ChargingSession
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_energy_proto_init() }

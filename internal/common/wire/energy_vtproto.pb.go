@@ -53,6 +53,13 @@ func (m *EnergyReport) CloneVT() *EnergyReport {
 		}
 		r.Prices = tmpContainer
 	}
+	if rhs := m.MovedConnectors; rhs != nil {
+		tmpContainer := make([]*ConnectorReadings, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.MovedConnectors = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -242,6 +249,7 @@ func (m *ChargingSession) CloneVT() *ChargingSession {
 	r.VehicleId = m.VehicleId
 	r.Amount = m.Amount.CloneVT()
 	r.TimeZone = m.TimeZone
+	r.SessionId = m.SessionId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -288,6 +296,11 @@ func (m *ConnectorAccount) CloneVT() *ConnectorAccount {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Sessions = tmpContainer
+	}
+	if rhs := m.FormerDepotIds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.FormerDepotIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -610,6 +623,23 @@ func (this *EnergyReport) EqualVT(that *EnergyReport) bool {
 			}
 		}
 	}
+	if len(this.MovedConnectors) != len(that.MovedConnectors) {
+		return false
+	}
+	for i, vx := range this.MovedConnectors {
+		vy := that.MovedConnectors[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ConnectorReadings{}
+			}
+			if q == nil {
+				q = &ConnectorReadings{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -895,6 +925,9 @@ func (this *ChargingSession) EqualVT(that *ChargingSession) bool {
 	if this.TimeZone != that.TimeZone {
 		return false
 	}
+	if this.SessionId != that.SessionId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -967,6 +1000,15 @@ func (this *ConnectorAccount) EqualVT(that *ConnectorAccount) bool {
 	}
 	if !this.FirstIdle.EqualVT(that.FirstIdle) {
 		return false
+	}
+	if len(this.FormerDepotIds) != len(that.FormerDepotIds) {
+		return false
+	}
+	for i, vx := range this.FormerDepotIds {
+		vy := that.FormerDepotIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1357,6 +1399,18 @@ func (m *EnergyReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.MovedConnectors) > 0 {
+		for iNdEx := len(m.MovedConnectors) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.MovedConnectors[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x52
+		}
 	}
 	if len(m.Prices) > 0 {
 		for iNdEx := len(m.Prices) - 1; iNdEx >= 0; iNdEx-- {
@@ -1892,6 +1946,12 @@ func (m *ChargingSession) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SessionId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SessionId))
+		i--
+		dAtA[i] = 0x61
+	}
 	if len(m.TimeZone) > 0 {
 		i -= len(m.TimeZone)
 		copy(dAtA[i:], m.TimeZone)
@@ -2060,6 +2120,15 @@ func (m *ConnectorAccount) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FormerDepotIds) > 0 {
+		for iNdEx := len(m.FormerDepotIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.FormerDepotIds[iNdEx])
+			copy(dAtA[i:], m.FormerDepotIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FormerDepotIds[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
 	}
 	if m.FirstIdle != nil {
 		size, err := m.FirstIdle.MarshalToSizedBufferVT(dAtA[:i])
@@ -2789,6 +2858,12 @@ func (m *EnergyReport) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.MovedConnectors) > 0 {
+		for _, e := range m.MovedConnectors {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3009,6 +3084,9 @@ func (m *ChargingSession) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SessionId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3060,6 +3138,12 @@ func (m *ConnectorAccount) SizeVT() (n int) {
 	if m.FirstIdle != nil {
 		l = m.FirstIdle.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.FormerDepotIds) > 0 {
+		for _, s := range m.FormerDepotIds {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3603,6 +3687,40 @@ func (m *EnergyReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Prices = append(m.Prices, &EnergyPrice{})
 			if err := m.Prices[len(m.Prices)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MovedConnectors", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MovedConnectors = append(m.MovedConnectors, &ConnectorReadings{})
+			if err := m.MovedConnectors[len(m.MovedConnectors)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -5004,6 +5122,16 @@ func (m *ChargingSession) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TimeZone = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionId", wireType)
+			}
+			m.SessionId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SessionId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5325,6 +5453,38 @@ func (m *ConnectorAccount) UnmarshalVT(dAtA []byte) error {
 			if err := m.FirstIdle.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerDepotIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerDepotIds = append(m.FormerDepotIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

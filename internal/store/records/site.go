@@ -43,8 +43,8 @@ func (s *Store) paceSite(ctx context.Context, caller pki.Peer, sizeBytes int) er
 	return limiter.(*rate.Limiter).WaitN(ctx, min(siteRequestOverheadBytes+sizeBytes, siteBurstBytes))
 }
 
-// confineSiteCommand returns nil if a site may send command. It removes the readings of chargers that are in other
-// depots from an energy report, which must not be lost whole because a charger has moved.
+// confineSiteCommand returns nil if a site may send command. It sets apart the readings of chargers that
+// are now in other depots, of which the site may report only what it has seen before their move.
 func confineSiteCommand(control Control, depotID string, command *wire.RecordCommand) error {
 	if billing := command.GetBilling(); billing.GetClaim() != nil {
 		if isInDepot, _ := control.LocateCharger(billing.ChargerId, depotID); !isInDepot {
@@ -53,8 +53,12 @@ func confineSiteCommand(control Control, depotID string, command *wire.RecordCom
 		return nil
 	}
 	if energy := command.GetEnergy(); energy != nil {
+		energy.MovedConnectors = nil
 		energy.Connectors = slices.DeleteFunc(energy.Connectors, func(connector *wire.ConnectorReadings) bool {
 			_, isElsewhere := control.LocateCharger(connector.ChargerId, depotID)
+			if isElsewhere {
+				energy.MovedConnectors = append(energy.MovedConnectors, connector)
+			}
 			return isElsewhere
 		})
 		return checkSiteReport(control, depotID, energy, energy.UnixMicros)

@@ -39,6 +39,9 @@ func Apply(store kv.Writer, formatVersion uint32, retention Retention, report *w
 			return err
 		}
 	}
+	if err := a.applyMovedConnectors(); err != nil {
+		return err
+	}
 	if err := a.writeIntervals(); err != nil {
 		return err
 	}

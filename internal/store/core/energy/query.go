@@ -147,7 +147,7 @@ func (r *pageReader) addSession(key, value []byte) error {
 		return err
 	}
 	if (query.VehicleId == "" || session.VehicleId == query.VehicleId) && (session.HasEnded || !query.RequiresEnd) {
-		session.TimeZone, r.page.Sessions = context.TimeZone, append(r.page.Sessions, session)
+		session.TimeZone, session.SessionId, r.page.Sessions = context.TimeZone, 0, append(r.page.Sessions, session)
 	}
 	return nil
 }

@@ -31,6 +31,7 @@ func (a *application) applyConnector(connector *wire.ConnectorReadings) error {
 	if !u.isOvertaken {
 		u.account.Epoch, u.account.ReportNumber = a.report.Epoch, a.report.Number
 	}
+	u.recordFormerDepot()
 	idleReadings := u.groupIdleReadings()
 	u.applyIdleReadings(idleReadings[0])
 	for index, reading := range connector.Readings {
@@ -68,7 +69,7 @@ func (u *connectorUpdate) applyIdentifiedReading(reading *wire.SessionReading) e
 	case index < 0 || !reading.HasEnded && !u.isOvertaken:
 		return u.appendSession(reading)
 	case index == 0 && u.account.SessionCount > uint64(len(sessions)):
-		return nil
+		return u.applyForgottenReading(reading)
 	}
 	isSettled := u.isGapSettled(index)
 	session := u.insertSession(index, reading, 0)
@@ -171,5 +172,9 @@ func (u *connectorUpdate) advanceSession(session *wire.SessionAccount, reading *
 
 func (u *connectorUpdate) updateRecord(session *wire.SessionAccount, update func(*wire.ChargingSession)) error {
 	record := &wire.ChargingSession{Amount: &wire.EnergyAmount{}}
-	return u.sessions.updateRecord(getDay(session.Reading.Start), buildSessionKey(u.connector, session), record, func() { update(record) })
+	return u.sessions.updateRecord(getDay(session.Reading.Start), buildSessionKey(u.connector, session), record, func() {
+		if update(record); !migrate.NoLateSessions.AppliesTo(u.formatVersion) {
+			record.SessionId = session.Reading.SessionId
+		}
+	})
 }

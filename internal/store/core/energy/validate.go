@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -42,7 +43,7 @@ func Validate(report *wire.EnergyReport) error {
 			return fmt.Errorf("base_loads[%d].interval_start %d starts no interval up to unix_micros", index, sum.IntervalStart)
 		}
 	}
-	for _, connector := range report.Connectors {
+	for _, connector := range slices.Concat(report.Connectors, report.MovedConnectors) {
 		if !isValidID(connector.ChargerId) || connector.MaxWatts == 0 {
 			return fmt.Errorf("charger_id %.128q is empty, has a zero byte or lacks max_watts", connector.ChargerId)
 		}

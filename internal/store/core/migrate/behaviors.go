@@ -157,4 +157,6 @@ const (
 	NoLateReports = Behavior(Version5)
 	// NoIdleRegisters counts unreported energy only by the registers at the starts of sessions.
 	NoIdleRegisters = Behavior(Version5)
+	// NoLateSessions stores no session ids, and drops a session that is older than those remembered, or whose charger has left a site's depot.
+	NoLateSessions = Behavior(Version5)
 )
