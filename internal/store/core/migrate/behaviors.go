@@ -117,6 +117,8 @@ const (
 
 // The behaviours of the control state that end with v0.5.0.
 const (
+	// UncheckedWitnesses relies on a witness of a restore even if a gateway has seen a later epoch.
+	UncheckedWitnesses = Behavior(Version5)
 	// UncheckedSignOns accepts a sign-on with a replaced group token other than the first, and with an ID token from before the person's revocation.
 	UncheckedSignOns = Behavior(Version5)
 	// UncheckedSiteBudgets ignores a site's withdrawal of its reports, clamps them to the rating alone, and takes a delegated fallback for a granted one.
