@@ -1069,7 +1069,9 @@ type SessionAccount struct {
 	// For a session without an id: its energy has been reset, so no later reading continues it.
 	IsReset bool `protobuf:"varint,5,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"`
 	// The register after this session.
-	Idle          *IdleAccount `protobuf:"bytes,6,opt,name=idle,proto3" json:"idle,omitempty"`
+	Idle *IdleAccount `protobuf:"bytes,6,opt,name=idle,proto3" json:"idle,omitempty"`
+	// Its record was ended because its charger has left the topology, and no reading has followed.
+	IsRemoved     bool `protobuf:"varint,7,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1144,6 +1146,13 @@ func (x *SessionAccount) GetIdle() *IdleAccount {
 		return x.Idle
 	}
 	return nil
+}
+
+func (x *SessionAccount) GetIsRemoved() bool {
+	if x != nil {
+		return x.IsRemoved
+	}
+	return false
 }
 
 // DepotAccount identifies the latest EnergyReport of a depot.
@@ -1778,7 +1787,7 @@ const file_ampgrant_wire_v1_energy_proto_rawDesc = "" +
 	"\vregister_wh\x18\x02 \x01(\x03R\n" +
 	"registerWh\x12\x1d\n" +
 	"\n" +
-	"is_settled\x18\x03 \x01(\bR\tisSettled\"\xec\x01\n" +
+	"is_settled\x18\x03 \x01(\bR\tisSettled\"\x8b\x02\n" +
 	"\x0eSessionAccount\x12:\n" +
 	"\areading\x18\x01 \x01(\v2 .ampgrant.wire.v1.SessionReadingR\areading\x12\x19\n" +
 	"\bdepot_id\x18\x02 \x01(\tR\adepotId\x12\x16\n" +
@@ -1786,7 +1795,9 @@ const file_ampgrant_wire_v1_energy_proto_rawDesc = "" +
 	"\n" +
 	"is_settled\x18\x04 \x01(\bR\tisSettled\x12\x19\n" +
 	"\bis_reset\x18\x05 \x01(\bR\aisReset\x121\n" +
-	"\x04idle\x18\x06 \x01(\v2\x1d.ampgrant.wire.v1.IdleAccountR\x04idle\"<\n" +
+	"\x04idle\x18\x06 \x01(\v2\x1d.ampgrant.wire.v1.IdleAccountR\x04idle\x12\x1d\n" +
+	"\n" +
+	"is_removed\x18\a \x01(\bR\tisRemoved\"<\n" +
 	"\fDepotAccount\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"v\n" +

@@ -343,6 +343,7 @@ func (m *SessionAccount) CloneVT() *SessionAccount {
 	r.IsSettled = m.IsSettled
 	r.IsReset = m.IsReset
 	r.Idle = m.Idle.CloneVT()
+	r.IsRemoved = m.IsRemoved
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1067,6 +1068,9 @@ func (this *SessionAccount) EqualVT(that *SessionAccount) bool {
 		return false
 	}
 	if !this.Idle.EqualVT(that.Idle) {
+		return false
+	}
+	if this.IsRemoved != that.IsRemoved {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2253,6 +2257,16 @@ func (m *SessionAccount) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRemoved {
+		i--
+		if m.IsRemoved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Idle != nil {
 		size, err := m.Idle.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3194,6 +3208,9 @@ func (m *SessionAccount) SizeVT() (n int) {
 	if m.Idle != nil {
 		l = m.Idle.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsRemoved {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5809,6 +5826,26 @@ func (m *SessionAccount) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRemoved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRemoved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -157,6 +157,12 @@ const (
 	NoUnansweredMessageIDs = Behavior(Version5)
 	// NoLateReports keeps no position of a former owner's reports, and so drops their events and their sessions without an id.
 	NoLateReports = Behavior(Version5)
+	// ChangeableEndedSessions lets a later reading reopen a session that has an id, or give an ended one another vehicle.
+	ChangeableEndedSessions = Behavior(Version5)
+	// UnnoticedEventLosses logs no gap for an owner that has failed in an outage of the record store, and no event when a risk passes to another vehicle.
+	UnnoticedEventLosses = Behavior(Version5)
+	// NoRemovals knows no Removals, so the sessions and states of removed chargers and depots never end.
+	NoRemovals = Behavior(Version5)
 	// NoIdleRegisters counts unreported energy only by the registers at the starts of sessions.
 	NoIdleRegisters = Behavior(Version5)
 	// NoLateSessions stores no session ids, and drops a session that is older than those remembered, or whose charger has left a site's depot.
