@@ -133,6 +133,8 @@ const (
 	EqualControllerShares = Behavior(Version5)
 	// FactsDroppedAtOnce drops the oldest facts in the entry that overfills their queue, and knows neither dropped_facts nor defers_expiry.
 	FactsDroppedAtOnce = Behavior(Version5)
+	// UnrecordedRuleEnds writes no audit entry when a rule's end_time passes.
+	UnrecordedRuleEnds = Behavior(Version5)
 	// UndatedProfileDoubts stores no profile_doubt_epoch when a delegation is closed.
 	UndatedProfileDoubts = Behavior(Version5)
 	// AheadCallTimesByArrival treats an evicted call time as ahead of the clock if it was so at its arrival.
