@@ -59,6 +59,8 @@ type Reading struct {
 	Estimate         *BaseLoadEstimate `protobuf:"bytes,17,opt,name=estimate,proto3" json:"estimate,omitempty"`
 	// Set in a Write only, or 0. The store refuses the reading once TokenLeaseGrant.clock_micros would be above it.
 	DeadlineMicros int64 `protobuf:"varint,111,opt,name=deadline_micros,json=deadlineMicros,proto3" json:"deadline_micros,omitempty"`
+	// Set in a Write only. By how much the sum of amps is above the meter's values.
+	RoundingMilliamps int32 `protobuf:"varint,112,opt,name=rounding_milliamps,json=roundingMilliamps,proto3" json:"rounding_milliamps,omitempty"`
 	// The store sets it to ClockState.back_sum_micros, so that no step back of its clock changes the reading's age.
 	BackSumMicros int64 `protobuf:"varint,110,opt,name=back_sum_micros,json=backSumMicros,proto3" json:"back_sum_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -217,6 +219,13 @@ func (x *Reading) GetEstimate() *BaseLoadEstimate {
 func (x *Reading) GetDeadlineMicros() int64 {
 	if x != nil {
 		return x.DeadlineMicros
+	}
+	return 0
+}
+
+func (x *Reading) GetRoundingMilliamps() int32 {
+	if x != nil {
+		return x.RoundingMilliamps
 	}
 	return 0
 }
@@ -509,7 +518,7 @@ var File_ampgrant_wire_v1_meter_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_meter_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/meter.proto\x12\x10ampgrant.wire.v1\"\xe7\x05\n" +
+	"\x1campgrant/wire/v1/meter.proto\x12\x10ampgrant.wire.v1\"\x96\x06\n" +
 	"\aReading\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x1d\n" +
 	"\n" +
@@ -531,7 +540,8 @@ const file_ampgrant_wire_v1_meter_proto_rawDesc = "" +
 	"\rperiod_micros\x18\x0f \x01(\x03R\fperiodMicros\x12+\n" +
 	"\x11includes_chargers\x18\x10 \x01(\bR\x10includesChargers\x12>\n" +
 	"\bestimate\x18\x11 \x01(\v2\".ampgrant.wire.v1.BaseLoadEstimateR\bestimate\x12'\n" +
-	"\x0fdeadline_micros\x18o \x01(\x03R\x0edeadlineMicros\x12&\n" +
+	"\x0fdeadline_micros\x18o \x01(\x03R\x0edeadlineMicros\x12-\n" +
+	"\x12rounding_milliamps\x18p \x01(\x05R\x11roundingMilliamps\x12&\n" +
 	"\x0fback_sum_micros\x18n \x01(\x03R\rbackSumMicrosB\v\n" +
 	"\t_sequenceB\f\n" +
 	"\n" +

@@ -37,6 +37,7 @@ func (m *Reading) CloneVT() *Reading {
 	r.IncludesChargers = m.IncludesChargers
 	r.Estimate = m.Estimate.CloneVT()
 	r.DeadlineMicros = m.DeadlineMicros
+	r.RoundingMilliamps = m.RoundingMilliamps
 	r.BackSumMicros = m.BackSumMicros
 	if rhs := m.Amps; rhs != nil {
 		tmpContainer := make([]int32, len(rhs))
@@ -246,6 +247,9 @@ func (this *Reading) EqualVT(that *Reading) bool {
 	if this.DeadlineMicros != that.DeadlineMicros {
 		return false
 	}
+	if this.RoundingMilliamps != that.RoundingMilliamps {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -406,6 +410,13 @@ func (m *Reading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RoundingMilliamps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundingMilliamps))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.DeadlineMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeadlineMicros))
@@ -920,6 +931,9 @@ func (m *Reading) SizeVT() (n int) {
 	}
 	if m.DeadlineMicros != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeadlineMicros))
+	}
+	if m.RoundingMilliamps != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RoundingMilliamps))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1628,6 +1642,25 @@ func (m *Reading) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DeadlineMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 112:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundingMilliamps", wireType)
+			}
+			m.RoundingMilliamps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RoundingMilliamps |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -145,6 +145,8 @@ const (
 	ReadingsWithoutDeadlines = Behavior(Version5)
 	// WholeSecondRepeats repeats a slow meter's reading only at whole seconds, and so up to a second short of its period.
 	WholeSecondRepeats = Behavior(Version5)
+	// RoundedReadingPower takes the power of a reading from its rounded amperes.
+	RoundedReadingPower = Behavior(Version5)
 )
 
 // The behaviours of the record store that end with v0.5.0. They apply by the format version of a record entry.
