@@ -39,6 +39,8 @@ const (
 	DepotEvent_KIND_RISK DepotEvent_Kind = 5
 	// An owner or the store has dropped events. It has no subject and no state.
 	DepotEvent_KIND_GAP DepotEvent_Kind = 6
+	// A rule's end_time has passed, and instance is its version. It has no state, and only the store logs it.
+	DepotEvent_KIND_RULE_END DepotEvent_Kind = 7
 )
 
 // Enum value maps for DepotEvent_Kind.
@@ -51,6 +53,7 @@ var (
 		4: "KIND_ENFORCEMENT",
 		5: "KIND_RISK",
 		6: "KIND_GAP",
+		7: "KIND_RULE_END",
 	}
 	DepotEvent_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -60,6 +63,7 @@ var (
 		"KIND_ENFORCEMENT": 4,
 		"KIND_RISK":        5,
 		"KIND_GAP":         6,
+		"KIND_RULE_END":    7,
 	}
 )
 
@@ -120,7 +124,11 @@ type DepotEvent struct {
 	Labels        map[string]string `protobuf:"bytes,17,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	PreviousState string            `protobuf:"bytes,18,opt,name=previous_state,json=previousState,proto3" json:"previous_state,omitempty"`
 	// That of the latest owner that has reported the state.
-	Epoch         uint64 `protobuf:"varint,19,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,19,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// With KIND_RULE_END.
+	Rule *Rule `protobuf:"bytes,21,opt,name=rule,proto3" json:"rule,omitempty"`
+	// Those of a rule with labels, never in an EventPage.
+	CoveredDepots []*CoveredDepot `protobuf:"bytes,22,rep,name=covered_depots,json=coveredDepots,proto3" json:"covered_depots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +303,186 @@ func (x *DepotEvent) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *DepotEvent) GetRule() *Rule {
+	if x != nil {
+		return x.Rule
+	}
+	return nil
+}
+
+func (x *DepotEvent) GetCoveredDepots() []*CoveredDepot {
+	if x != nil {
+		return x.CoveredDepots
+	}
+	return nil
+}
+
+type CoveredDepot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Labels        map[string]string      `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CoveredDepot) Reset() {
+	*x = CoveredDepot{}
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CoveredDepot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CoveredDepot) ProtoMessage() {}
+
+func (x *CoveredDepot) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CoveredDepot.ProtoReflect.Descriptor instead.
+func (*CoveredDepot) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_events_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CoveredDepot) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *CoveredDepot) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+// RuleEnds continues the ends of one tier's rules in the event log.
+type RuleEnds struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tier          string                 `protobuf:"bytes,1,opt,name=tier,proto3" json:"tier,omitempty"`
+	Events        []*DepotEvent          `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
+	Position      *RuleEndPosition       `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RuleEnds) Reset() {
+	*x = RuleEnds{}
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RuleEnds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RuleEnds) ProtoMessage() {}
+
+func (x *RuleEnds) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RuleEnds.ProtoReflect.Descriptor instead.
+func (*RuleEnds) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_events_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RuleEnds) GetTier() string {
+	if x != nil {
+		return x.Tier
+	}
+	return ""
+}
+
+func (x *RuleEnds) GetEvents() []*DepotEvent {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *RuleEnds) GetPosition() *RuleEndPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+// RuleEndPosition follows the rules that end before unix_micros, and those up to rule_id that end at it.
+type RuleEndPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UnixMicros    int64                  `protobuf:"varint,1,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
+	RuleId        string                 `protobuf:"bytes,2,opt,name=rule_id,json=ruleId,proto3" json:"rule_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RuleEndPosition) Reset() {
+	*x = RuleEndPosition{}
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RuleEndPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RuleEndPosition) ProtoMessage() {}
+
+func (x *RuleEndPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RuleEndPosition.ProtoReflect.Descriptor instead.
+func (*RuleEndPosition) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_events_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RuleEndPosition) GetUnixMicros() int64 {
+	if x != nil {
+		return x.UnixMicros
+	}
+	return 0
+}
+
+func (x *RuleEndPosition) GetRuleId() string {
+	if x != nil {
+		return x.RuleId
+	}
+	return ""
+}
+
 // EventReport has the states that an owner has seen, oldest first. The store logs those that it does not have.
 type EventReport struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -315,7 +503,7 @@ type EventReport struct {
 
 func (x *EventReport) Reset() {
 	*x = EventReport{}
-	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[1]
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +515,7 @@ func (x *EventReport) String() string {
 func (*EventReport) ProtoMessage() {}
 
 func (x *EventReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[1]
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +528,7 @@ func (x *EventReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventReport.ProtoReflect.Descriptor instead.
 func (*EventReport) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_events_proto_rawDescGZIP(), []int{1}
+	return file_ampgrant_wire_v1_events_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EventReport) GetDepotId() string {
@@ -413,7 +601,7 @@ type EventLog struct {
 
 func (x *EventLog) Reset() {
 	*x = EventLog{}
-	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[2]
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +613,7 @@ func (x *EventLog) String() string {
 func (*EventLog) ProtoMessage() {}
 
 func (x *EventLog) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[2]
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +626,7 @@ func (x *EventLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventLog.ProtoReflect.Descriptor instead.
 func (*EventLog) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_events_proto_rawDescGZIP(), []int{2}
+	return file_ampgrant_wire_v1_events_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EventLog) GetCount() uint64 {
@@ -485,7 +673,7 @@ type EventQuery struct {
 
 func (x *EventQuery) Reset() {
 	*x = EventQuery{}
-	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[3]
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +685,7 @@ func (x *EventQuery) String() string {
 func (*EventQuery) ProtoMessage() {}
 
 func (x *EventQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[3]
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +698,7 @@ func (x *EventQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventQuery.ProtoReflect.Descriptor instead.
 func (*EventQuery) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_events_proto_rawDescGZIP(), []int{3}
+	return file_ampgrant_wire_v1_events_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EventQuery) GetAfterNumber() uint64 {
@@ -564,7 +752,7 @@ type EventPage struct {
 
 func (x *EventPage) Reset() {
 	*x = EventPage{}
-	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[4]
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +764,7 @@ func (x *EventPage) String() string {
 func (*EventPage) ProtoMessage() {}
 
 func (x *EventPage) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[4]
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +777,7 @@ func (x *EventPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventPage.ProtoReflect.Descriptor instead.
 func (*EventPage) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_events_proto_rawDescGZIP(), []int{4}
+	return file_ampgrant_wire_v1_events_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EventPage) GetEvents() []*DepotEvent {
@@ -631,7 +819,7 @@ var File_ampgrant_wire_v1_events_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_events_proto_rawDesc = "" +
 	"\n" +
-	"\x1dampgrant/wire/v1/events.proto\x12\x10ampgrant.wire.v1\"\x86\a\n" +
+	"\x1dampgrant/wire/v1/events.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/model.proto\"\x8c\b\n" +
 	"\n" +
 	"DepotEvent\x125\n" +
 	"\x04kind\x18\x01 \x01(\x0e2!.ampgrant.wire.v1.DepotEvent.KindR\x04kind\x12\x1d\n" +
@@ -658,10 +846,12 @@ const file_ampgrant_wire_v1_events_proto_rawDesc = "" +
 	"\bdepot_id\x18\x10 \x01(\tR\adepotId\x12@\n" +
 	"\x06labels\x18\x11 \x03(\v2(.ampgrant.wire.v1.DepotEvent.LabelsEntryR\x06labels\x12%\n" +
 	"\x0eprevious_state\x18\x12 \x01(\tR\rpreviousState\x12\x14\n" +
-	"\x05epoch\x18\x13 \x01(\x04R\x05epoch\x1a9\n" +
+	"\x05epoch\x18\x13 \x01(\x04R\x05epoch\x12*\n" +
+	"\x04rule\x18\x15 \x01(\v2\x16.ampgrant.wire.v1.RuleR\x04rule\x12E\n" +
+	"\x0ecovered_depots\x18\x16 \x03(\v2\x1e.ampgrant.wire.v1.CoveredDepotR\rcoveredDepots\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x82\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x95\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eKIND_CONDITION\x10\x01\x12\r\n" +
@@ -670,7 +860,22 @@ const file_ampgrant_wire_v1_events_proto_rawDesc = "" +
 	"KIND_FAULT\x10\x03\x12\x14\n" +
 	"\x10KIND_ENFORCEMENT\x10\x04\x12\r\n" +
 	"\tKIND_RISK\x10\x05\x12\f\n" +
-	"\bKIND_GAP\x10\x06\"\xed\x02\n" +
+	"\bKIND_GAP\x10\x06\x12\x11\n" +
+	"\rKIND_RULE_END\x10\a\"\x9d\x01\n" +
+	"\fCoveredDepot\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12B\n" +
+	"\x06labels\x18\x02 \x03(\v2*.ampgrant.wire.v1.CoveredDepot.LabelsEntryR\x06labels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x93\x01\n" +
+	"\bRuleEnds\x12\x12\n" +
+	"\x04tier\x18\x01 \x01(\tR\x04tier\x124\n" +
+	"\x06events\x18\x02 \x03(\v2\x1c.ampgrant.wire.v1.DepotEventR\x06events\x12=\n" +
+	"\bposition\x18\x03 \x01(\v2!.ampgrant.wire.v1.RuleEndPositionR\bposition\"K\n" +
+	"\x0fRuleEndPosition\x12\x1f\n" +
+	"\vunix_micros\x18\x01 \x01(\x03R\n" +
+	"unixMicros\x12\x17\n" +
+	"\arule_id\x18\x02 \x01(\tR\x06ruleId\"\xed\x02\n" +
 	"\vEventReport\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -722,31 +927,41 @@ func file_ampgrant_wire_v1_events_proto_rawDescGZIP() []byte {
 }
 
 var file_ampgrant_wire_v1_events_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ampgrant_wire_v1_events_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_ampgrant_wire_v1_events_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_ampgrant_wire_v1_events_proto_goTypes = []any{
-	(DepotEvent_Kind)(0), // 0: ampgrant.wire.v1.DepotEvent.Kind
-	(*DepotEvent)(nil),   // 1: ampgrant.wire.v1.DepotEvent
-	(*EventReport)(nil),  // 2: ampgrant.wire.v1.EventReport
-	(*EventLog)(nil),     // 3: ampgrant.wire.v1.EventLog
-	(*EventQuery)(nil),   // 4: ampgrant.wire.v1.EventQuery
-	(*EventPage)(nil),    // 5: ampgrant.wire.v1.EventPage
-	nil,                  // 6: ampgrant.wire.v1.DepotEvent.LabelsEntry
-	nil,                  // 7: ampgrant.wire.v1.EventReport.LabelsEntry
-	nil,                  // 8: ampgrant.wire.v1.EventQuery.TokenLabelsEntry
+	(DepotEvent_Kind)(0),    // 0: ampgrant.wire.v1.DepotEvent.Kind
+	(*DepotEvent)(nil),      // 1: ampgrant.wire.v1.DepotEvent
+	(*CoveredDepot)(nil),    // 2: ampgrant.wire.v1.CoveredDepot
+	(*RuleEnds)(nil),        // 3: ampgrant.wire.v1.RuleEnds
+	(*RuleEndPosition)(nil), // 4: ampgrant.wire.v1.RuleEndPosition
+	(*EventReport)(nil),     // 5: ampgrant.wire.v1.EventReport
+	(*EventLog)(nil),        // 6: ampgrant.wire.v1.EventLog
+	(*EventQuery)(nil),      // 7: ampgrant.wire.v1.EventQuery
+	(*EventPage)(nil),       // 8: ampgrant.wire.v1.EventPage
+	nil,                     // 9: ampgrant.wire.v1.DepotEvent.LabelsEntry
+	nil,                     // 10: ampgrant.wire.v1.CoveredDepot.LabelsEntry
+	nil,                     // 11: ampgrant.wire.v1.EventReport.LabelsEntry
+	nil,                     // 12: ampgrant.wire.v1.EventQuery.TokenLabelsEntry
+	(*Rule)(nil),            // 13: ampgrant.wire.v1.Rule
 }
 var file_ampgrant_wire_v1_events_proto_depIdxs = []int32{
-	0, // 0: ampgrant.wire.v1.DepotEvent.kind:type_name -> ampgrant.wire.v1.DepotEvent.Kind
-	6, // 1: ampgrant.wire.v1.DepotEvent.labels:type_name -> ampgrant.wire.v1.DepotEvent.LabelsEntry
-	7, // 2: ampgrant.wire.v1.EventReport.labels:type_name -> ampgrant.wire.v1.EventReport.LabelsEntry
-	1, // 3: ampgrant.wire.v1.EventReport.events:type_name -> ampgrant.wire.v1.DepotEvent
-	8, // 4: ampgrant.wire.v1.EventQuery.token_labels:type_name -> ampgrant.wire.v1.EventQuery.TokenLabelsEntry
-	0, // 5: ampgrant.wire.v1.EventQuery.kinds:type_name -> ampgrant.wire.v1.DepotEvent.Kind
-	1, // 6: ampgrant.wire.v1.EventPage.events:type_name -> ampgrant.wire.v1.DepotEvent
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	0,  // 0: ampgrant.wire.v1.DepotEvent.kind:type_name -> ampgrant.wire.v1.DepotEvent.Kind
+	9,  // 1: ampgrant.wire.v1.DepotEvent.labels:type_name -> ampgrant.wire.v1.DepotEvent.LabelsEntry
+	13, // 2: ampgrant.wire.v1.DepotEvent.rule:type_name -> ampgrant.wire.v1.Rule
+	2,  // 3: ampgrant.wire.v1.DepotEvent.covered_depots:type_name -> ampgrant.wire.v1.CoveredDepot
+	10, // 4: ampgrant.wire.v1.CoveredDepot.labels:type_name -> ampgrant.wire.v1.CoveredDepot.LabelsEntry
+	1,  // 5: ampgrant.wire.v1.RuleEnds.events:type_name -> ampgrant.wire.v1.DepotEvent
+	4,  // 6: ampgrant.wire.v1.RuleEnds.position:type_name -> ampgrant.wire.v1.RuleEndPosition
+	11, // 7: ampgrant.wire.v1.EventReport.labels:type_name -> ampgrant.wire.v1.EventReport.LabelsEntry
+	1,  // 8: ampgrant.wire.v1.EventReport.events:type_name -> ampgrant.wire.v1.DepotEvent
+	12, // 9: ampgrant.wire.v1.EventQuery.token_labels:type_name -> ampgrant.wire.v1.EventQuery.TokenLabelsEntry
+	0,  // 10: ampgrant.wire.v1.EventQuery.kinds:type_name -> ampgrant.wire.v1.DepotEvent.Kind
+	1,  // 11: ampgrant.wire.v1.EventPage.events:type_name -> ampgrant.wire.v1.DepotEvent
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_events_proto_init() }
@@ -754,14 +969,15 @@ func file_ampgrant_wire_v1_events_proto_init() {
 	if File_ampgrant_wire_v1_events_proto != nil {
 		return
 	}
-	file_ampgrant_wire_v1_events_proto_msgTypes[3].OneofWrappers = []any{}
+	file_ampgrant_wire_v1_model_proto_init()
+	file_ampgrant_wire_v1_events_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_events_proto_rawDesc), len(file_ampgrant_wire_v1_events_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -277,6 +277,7 @@ type RecordCommand struct {
 	//	*RecordCommand_Energy
 	//	*RecordCommand_Events
 	//	*RecordCommand_Removals
+	//	*RecordCommand_RuleEnds
 	Kind          isRecordCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -364,6 +365,15 @@ func (x *RecordCommand) GetRemovals() *Removals {
 	return nil
 }
 
+func (x *RecordCommand) GetRuleEnds() *RuleEnds {
+	if x != nil {
+		if x, ok := x.Kind.(*RecordCommand_RuleEnds); ok {
+			return x.RuleEnds
+		}
+	}
+	return nil
+}
+
 type isRecordCommand_Kind interface {
 	isRecordCommand_Kind()
 }
@@ -385,8 +395,12 @@ type RecordCommand_Events struct {
 }
 
 type RecordCommand_Removals struct {
-	// From version 6. Only the leader proposes it.
+	// From version 6. Only the leader proposes these.
 	Removals *Removals `protobuf:"bytes,5,opt,name=removals,proto3,oneof"`
+}
+
+type RecordCommand_RuleEnds struct {
+	RuleEnds *RuleEnds `protobuf:"bytes,6,opt,name=rule_ends,json=ruleEnds,proto3,oneof"`
 }
 
 func (*RecordCommand_Batch) isRecordCommand_Kind() {}
@@ -398,6 +412,8 @@ func (*RecordCommand_Energy) isRecordCommand_Kind() {}
 func (*RecordCommand_Events) isRecordCommand_Kind() {}
 
 func (*RecordCommand_Removals) isRecordCommand_Kind() {}
+
+func (*RecordCommand_RuleEnds) isRecordCommand_Kind() {}
 
 // Removals ends the sessions and states of chargers and depots that have left the topology.
 // An element has no effect if an owner has reported its subject since the leader read it.
@@ -1378,13 +1394,14 @@ const file_ampgrant_wire_v1_records_proto_rawDesc = "" +
 	"\x0eRecordMutation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x17\n" +
-	"\aend_key\x18\x03 \x01(\fR\x06endKey\"\xb9\x02\n" +
+	"\aend_key\x18\x03 \x01(\fR\x06endKey\"\xf4\x02\n" +
 	"\rRecordCommand\x125\n" +
 	"\x05batch\x18\x01 \x01(\v2\x1d.ampgrant.wire.v1.RecordBatchH\x00R\x05batch\x12<\n" +
 	"\abilling\x18\x02 \x01(\v2 .ampgrant.wire.v1.BillingCommandH\x00R\abilling\x128\n" +
 	"\x06energy\x18\x03 \x01(\v2\x1e.ampgrant.wire.v1.EnergyReportH\x00R\x06energy\x127\n" +
 	"\x06events\x18\x04 \x01(\v2\x1d.ampgrant.wire.v1.EventReportH\x00R\x06events\x128\n" +
-	"\bremovals\x18\x05 \x01(\v2\x1a.ampgrant.wire.v1.RemovalsH\x00R\bremovalsB\x06\n" +
+	"\bremovals\x18\x05 \x01(\v2\x1a.ampgrant.wire.v1.RemovalsH\x00R\bremovals\x129\n" +
+	"\trule_ends\x18\x06 \x01(\v2\x1a.ampgrant.wire.v1.RuleEndsH\x00R\bruleEndsB\x06\n" +
 	"\x04kind\"\xa5\x01\n" +
 	"\bRemovals\x12\x1f\n" +
 	"\vunix_micros\x18\x01 \x01(\x03R\n" +
@@ -1504,9 +1521,10 @@ var file_ampgrant_wire_v1_records_proto_goTypes = []any{
 	(*BillingCommand)(nil),           // 21: ampgrant.wire.v1.BillingCommand
 	(*EnergyReport)(nil),             // 22: ampgrant.wire.v1.EnergyReport
 	(*EventReport)(nil),              // 23: ampgrant.wire.v1.EventReport
-	(*DepotEvent)(nil),               // 24: ampgrant.wire.v1.DepotEvent
-	(*BillingResult)(nil),            // 25: ampgrant.wire.v1.BillingResult
-	(*OrphanedQueue)(nil),            // 26: ampgrant.wire.v1.OrphanedQueue
+	(*RuleEnds)(nil),                 // 24: ampgrant.wire.v1.RuleEnds
+	(*DepotEvent)(nil),               // 25: ampgrant.wire.v1.DepotEvent
+	(*BillingResult)(nil),            // 26: ampgrant.wire.v1.BillingResult
+	(*OrphanedQueue)(nil),            // 27: ampgrant.wire.v1.OrphanedQueue
 }
 var file_ampgrant_wire_v1_records_proto_depIdxs = []int32{
 	2,  // 0: ampgrant.wire.v1.RecordBatch.conditions:type_name -> ampgrant.wire.v1.RecordCondition
@@ -1516,24 +1534,25 @@ var file_ampgrant_wire_v1_records_proto_depIdxs = []int32{
 	22, // 4: ampgrant.wire.v1.RecordCommand.energy:type_name -> ampgrant.wire.v1.EnergyReport
 	23, // 5: ampgrant.wire.v1.RecordCommand.events:type_name -> ampgrant.wire.v1.EventReport
 	5,  // 6: ampgrant.wire.v1.RecordCommand.removals:type_name -> ampgrant.wire.v1.Removals
-	6,  // 7: ampgrant.wire.v1.Removals.connectors:type_name -> ampgrant.wire.v1.RemovedConnector
-	24, // 8: ampgrant.wire.v1.Removals.states:type_name -> ampgrant.wire.v1.DepotEvent
-	4,  // 9: ampgrant.wire.v1.RecordEntry.commands:type_name -> ampgrant.wire.v1.RecordCommand
-	0,  // 10: ampgrant.wire.v1.RecordResult.code:type_name -> ampgrant.wire.v1.RecordResult.Code
-	25, // 11: ampgrant.wire.v1.RecordResult.billing:type_name -> ampgrant.wire.v1.BillingResult
-	4,  // 12: ampgrant.wire.v1.RecordRequests.commands:type_name -> ampgrant.wire.v1.RecordCommand
-	8,  // 13: ampgrant.wire.v1.RecordReplies.results:type_name -> ampgrant.wire.v1.RecordResult
-	26, // 14: ampgrant.wire.v1.ListOrphansResponse.queues:type_name -> ampgrant.wire.v1.OrphanedQueue
-	14, // 15: ampgrant.wire.v1.RecordFrame.start:type_name -> ampgrant.wire.v1.RecordPosition
-	3,  // 16: ampgrant.wire.v1.RecordFrame.records:type_name -> ampgrant.wire.v1.RecordMutation
-	14, // 17: ampgrant.wire.v1.RecordFrame.end:type_name -> ampgrant.wire.v1.RecordPosition
-	19, // 18: ampgrant.wire.v1.RecordGroupChange.previous:type_name -> ampgrant.wire.v1.RecordGroup
-	19, // 19: ampgrant.wire.v1.RecordGroupChange.next:type_name -> ampgrant.wire.v1.RecordGroup
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	24, // 7: ampgrant.wire.v1.RecordCommand.rule_ends:type_name -> ampgrant.wire.v1.RuleEnds
+	6,  // 8: ampgrant.wire.v1.Removals.connectors:type_name -> ampgrant.wire.v1.RemovedConnector
+	25, // 9: ampgrant.wire.v1.Removals.states:type_name -> ampgrant.wire.v1.DepotEvent
+	4,  // 10: ampgrant.wire.v1.RecordEntry.commands:type_name -> ampgrant.wire.v1.RecordCommand
+	0,  // 11: ampgrant.wire.v1.RecordResult.code:type_name -> ampgrant.wire.v1.RecordResult.Code
+	26, // 12: ampgrant.wire.v1.RecordResult.billing:type_name -> ampgrant.wire.v1.BillingResult
+	4,  // 13: ampgrant.wire.v1.RecordRequests.commands:type_name -> ampgrant.wire.v1.RecordCommand
+	8,  // 14: ampgrant.wire.v1.RecordReplies.results:type_name -> ampgrant.wire.v1.RecordResult
+	27, // 15: ampgrant.wire.v1.ListOrphansResponse.queues:type_name -> ampgrant.wire.v1.OrphanedQueue
+	14, // 16: ampgrant.wire.v1.RecordFrame.start:type_name -> ampgrant.wire.v1.RecordPosition
+	3,  // 17: ampgrant.wire.v1.RecordFrame.records:type_name -> ampgrant.wire.v1.RecordMutation
+	14, // 18: ampgrant.wire.v1.RecordFrame.end:type_name -> ampgrant.wire.v1.RecordPosition
+	19, // 19: ampgrant.wire.v1.RecordGroupChange.previous:type_name -> ampgrant.wire.v1.RecordGroup
+	19, // 20: ampgrant.wire.v1.RecordGroupChange.next:type_name -> ampgrant.wire.v1.RecordGroup
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_records_proto_init() }
@@ -1550,6 +1569,7 @@ func file_ampgrant_wire_v1_records_proto_init() {
 		(*RecordCommand_Energy)(nil),
 		(*RecordCommand_Events)(nil),
 		(*RecordCommand_Removals)(nil),
+		(*RecordCommand_RuleEnds)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

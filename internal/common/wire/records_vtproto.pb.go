@@ -172,6 +172,15 @@ func (m *RecordCommand_Removals) CloneVT() isRecordCommand_Kind {
 	return r
 }
 
+func (m *RecordCommand_RuleEnds) CloneVT() isRecordCommand_Kind {
+	if m == nil {
+		return (*RecordCommand_RuleEnds)(nil)
+	}
+	r := new(RecordCommand_RuleEnds)
+	r.RuleEnds = m.RuleEnds.CloneVT()
+	return r
+}
+
 func (m *Removals) CloneVT() *Removals {
 	if m == nil {
 		return (*Removals)(nil)
@@ -771,6 +780,31 @@ func (this *RecordCommand_Removals) EqualVT(thatIface isRecordCommand_Kind) bool
 		}
 		if q == nil {
 			q = &Removals{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *RecordCommand_RuleEnds) EqualVT(thatIface isRecordCommand_Kind) bool {
+	that, ok := thatIface.(*RecordCommand_RuleEnds)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.RuleEnds, that.RuleEnds; p != q {
+		if p == nil {
+			p = &RuleEnds{}
+		}
+		if q == nil {
+			q = &RuleEnds{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -1570,6 +1604,25 @@ func (m *RecordCommand_Removals) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x2a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *RecordCommand_RuleEnds) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RecordCommand_RuleEnds) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.RuleEnds != nil {
+		size, err := m.RuleEnds.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
 	}
 	return len(dAtA) - i, nil
 }
@@ -2573,6 +2626,18 @@ func (m *RecordCommand_Removals) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *RecordCommand_RuleEnds) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.RuleEnds != nil {
+		l = m.RuleEnds.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Removals) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3557,6 +3622,47 @@ func (m *RecordCommand) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &RecordCommand_Removals{Removals: v}
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RuleEnds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*RecordCommand_RuleEnds); ok {
+				if err := oneof.RuleEnds.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &RuleEnds{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &RecordCommand_RuleEnds{RuleEnds: v}
 			}
 			iNdEx = postIndex
 		default:

@@ -118,10 +118,8 @@ type Snapshot struct {
 	Passwords         []*PasswordList     `protobuf:"bytes,190,rep,name=passwords,proto3" json:"passwords,omitempty"`
 	// From the oldest.
 	PersonRevocations []*PersonRevocation `protobuf:"bytes,200,rep,name=person_revocations,json=personRevocations,proto3" json:"person_revocations,omitempty"`
-	// From version 6, one for each tier.
-	RecordedRuleEnds []*RuleEndPosition `protobuf:"bytes,210,rep,name=recorded_rule_ends,json=recordedRuleEnds,proto3" json:"recorded_rule_ends,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -546,67 +544,6 @@ func (x *Snapshot) GetPersonRevocations() []*PersonRevocation {
 	return nil
 }
 
-func (x *Snapshot) GetRecordedRuleEnds() []*RuleEndPosition {
-	if x != nil {
-		return x.RecordedRuleEnds
-	}
-	return nil
-}
-
-// RuleEndPosition says that the audit trail has the ends of a tier's rules up to unix_micros.
-type RuleEndPosition struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	UnixMicros int64                  `protobuf:"varint,1,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
-	// Unless it is empty, the rules with a higher id that end at unix_micros are still missing.
-	RuleId        string `protobuf:"bytes,2,opt,name=rule_id,json=ruleId,proto3" json:"rule_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RuleEndPosition) Reset() {
-	*x = RuleEndPosition{}
-	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RuleEndPosition) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RuleEndPosition) ProtoMessage() {}
-
-func (x *RuleEndPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RuleEndPosition.ProtoReflect.Descriptor instead.
-func (*RuleEndPosition) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_snapshot_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *RuleEndPosition) GetUnixMicros() int64 {
-	if x != nil {
-		return x.UnixMicros
-	}
-	return 0
-}
-
-func (x *RuleEndPosition) GetRuleId() string {
-	if x != nil {
-		return x.RuleId
-	}
-	return ""
-}
-
 type StoredDepot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -647,7 +584,7 @@ type StoredDepot struct {
 
 func (x *StoredDepot) Reset() {
 	*x = StoredDepot{}
-	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[2]
+	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +596,7 @@ func (x *StoredDepot) String() string {
 func (*StoredDepot) ProtoMessage() {}
 
 func (x *StoredDepot) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[2]
+	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +609,7 @@ func (x *StoredDepot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredDepot.ProtoReflect.Descriptor instead.
 func (*StoredDepot) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_ampgrant_wire_v1_snapshot_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *StoredDepot) GetId() string {
@@ -839,7 +776,7 @@ type DisplacedKeys struct {
 
 func (x *DisplacedKeys) Reset() {
 	*x = DisplacedKeys{}
-	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[3]
+	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +788,7 @@ func (x *DisplacedKeys) String() string {
 func (*DisplacedKeys) ProtoMessage() {}
 
 func (x *DisplacedKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[3]
+	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +801,7 @@ func (x *DisplacedKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DisplacedKeys.ProtoReflect.Descriptor instead.
 func (*DisplacedKeys) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_ampgrant_wire_v1_snapshot_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *DisplacedKeys) GetTokenFingerprint() uint64 {
@@ -914,7 +851,7 @@ type StoredClient struct {
 
 func (x *StoredClient) Reset() {
 	*x = StoredClient{}
-	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[4]
+	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +863,7 @@ func (x *StoredClient) String() string {
 func (*StoredClient) ProtoMessage() {}
 
 func (x *StoredClient) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[4]
+	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +876,7 @@ func (x *StoredClient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredClient.ProtoReflect.Descriptor instead.
 func (*StoredClient) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_ampgrant_wire_v1_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StoredClient) GetId() uint64 {
@@ -973,7 +910,7 @@ type ClientResult struct {
 
 func (x *ClientResult) Reset() {
 	*x = ClientResult{}
-	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +922,7 @@ func (x *ClientResult) String() string {
 func (*ClientResult) ProtoMessage() {}
 
 func (x *ClientResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +935,7 @@ func (x *ClientResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientResult.ProtoReflect.Descriptor instead.
 func (*ClientResult) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_ampgrant_wire_v1_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ClientResult) GetSequence() uint64 {
@@ -1025,7 +962,7 @@ type PlanningRevision struct {
 
 func (x *PlanningRevision) Reset() {
 	*x = PlanningRevision{}
-	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +974,7 @@ func (x *PlanningRevision) String() string {
 func (*PlanningRevision) ProtoMessage() {}
 
 func (x *PlanningRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +987,7 @@ func (x *PlanningRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanningRevision.ProtoReflect.Descriptor instead.
 func (*PlanningRevision) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_ampgrant_wire_v1_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PlanningRevision) GetDepotId() string {
@@ -1078,7 +1015,7 @@ type PersonRevocation struct {
 
 func (x *PersonRevocation) Reset() {
 	*x = PersonRevocation{}
-	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1027,7 @@ func (x *PersonRevocation) String() string {
 func (*PersonRevocation) ProtoMessage() {}
 
 func (x *PersonRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1040,7 @@ func (x *PersonRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PersonRevocation.ProtoReflect.Descriptor instead.
 func (*PersonRevocation) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_ampgrant_wire_v1_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PersonRevocation) GetName() string {
@@ -1124,7 +1061,7 @@ var File_ampgrant_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a\"ampgrant/wire/v1/idempotency.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a&ampgrant/wire/v1/migrate_billing.proto\x1a&ampgrant/wire/v1/migrate_restore.proto\x1a\x1campgrant/wire/v1/model.proto\x1a ampgrant/wire/v1/passwords.proto\x1a\x1fampgrant/wire/v1/planning.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1bampgrant/wire/v1/site.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xa3\x1a\n" +
+	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a\"ampgrant/wire/v1/idempotency.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a&ampgrant/wire/v1/migrate_billing.proto\x1a&ampgrant/wire/v1/migrate_restore.proto\x1a\x1campgrant/wire/v1/model.proto\x1a ampgrant/wire/v1/passwords.proto\x1a\x1fampgrant/wire/v1/planning.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1bampgrant/wire/v1/site.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xd1\x19\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -1191,12 +1128,7 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\atag_key\x18\xab\x01 \x01(\fR\x06tagKey\x12R\n" +
 	"\x12planning_revisions\x18\xac\x01 \x03(\v2\".ampgrant.wire.v1.PlanningRevisionR\x11planningRevisions\x12=\n" +
 	"\tpasswords\x18\xbe\x01 \x03(\v2\x1e.ampgrant.wire.v1.PasswordListR\tpasswords\x12R\n" +
-	"\x12person_revocations\x18\xc8\x01 \x03(\v2\".ampgrant.wire.v1.PersonRevocationR\x11personRevocations\x12P\n" +
-	"\x12recorded_rule_ends\x18\xd2\x01 \x03(\v2!.ampgrant.wire.v1.RuleEndPositionR\x10recordedRuleEnds\"K\n" +
-	"\x0fRuleEndPosition\x12\x1f\n" +
-	"\vunix_micros\x18\x01 \x01(\x03R\n" +
-	"unixMicros\x12\x17\n" +
-	"\arule_id\x18\x02 \x01(\tR\x06ruleId\"\xd8\a\n" +
+	"\x12person_revocations\x18\xc8\x01 \x03(\v2\".ampgrant.wire.v1.PersonRevocationR\x11personRevocations\"\xd8\a\n" +
 	"\vStoredDepot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x06config\x18\x02 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x06config\x12>\n" +
@@ -1255,104 +1187,102 @@ func file_ampgrant_wire_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_ampgrant_wire_v1_snapshot_proto_rawDescData
 }
 
-var file_ampgrant_wire_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_ampgrant_wire_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_ampgrant_wire_v1_snapshot_proto_goTypes = []any{
 	(*Snapshot)(nil),         // 0: ampgrant.wire.v1.Snapshot
-	(*RuleEndPosition)(nil),  // 1: ampgrant.wire.v1.RuleEndPosition
-	(*StoredDepot)(nil),      // 2: ampgrant.wire.v1.StoredDepot
-	(*DisplacedKeys)(nil),    // 3: ampgrant.wire.v1.DisplacedKeys
-	(*StoredClient)(nil),     // 4: ampgrant.wire.v1.StoredClient
-	(*ClientResult)(nil),     // 5: ampgrant.wire.v1.ClientResult
-	(*PlanningRevision)(nil), // 6: ampgrant.wire.v1.PlanningRevision
-	(*PersonRevocation)(nil), // 7: ampgrant.wire.v1.PersonRevocation
-	(*ZoneOffset)(nil),       // 8: ampgrant.wire.v1.ZoneOffset
-	(*Rule)(nil),             // 9: ampgrant.wire.v1.Rule
-	(*Token)(nil),            // 10: ampgrant.wire.v1.Token
-	(*ControllerEntry)(nil),  // 11: ampgrant.wire.v1.ControllerEntry
-	(*StoredKeyTable)(nil),   // 12: ampgrant.wire.v1.StoredKeyTable
-	(*AuditEntry)(nil),       // 13: ampgrant.wire.v1.AuditEntry
-	(*AuditGap)(nil),         // 14: ampgrant.wire.v1.AuditGap
-	(*StoredFactQueue)(nil),  // 15: ampgrant.wire.v1.StoredFactQueue
-	(*ExpectedNode)(nil),     // 16: ampgrant.wire.v1.ExpectedNode
-	(*DepotWork)(nil),        // 17: ampgrant.wire.v1.DepotWork
-	(*Fragment)(nil),         // 18: ampgrant.wire.v1.Fragment
-	(*Recovery)(nil),         // 19: ampgrant.wire.v1.Recovery
-	(*DeviceBinding)(nil),    // 20: ampgrant.wire.v1.DeviceBinding
-	(*Depot)(nil),            // 21: ampgrant.wire.v1.Depot
-	(*StoredCapHistory)(nil), // 22: ampgrant.wire.v1.StoredCapHistory
-	(*OpenCapPeriod)(nil),    // 23: ampgrant.wire.v1.OpenCapPeriod
-	(*CapRecord)(nil),        // 24: ampgrant.wire.v1.CapRecord
-	(*StoredTotals)(nil),     // 25: ampgrant.wire.v1.StoredTotals
-	(*StoredLostEpochs)(nil), // 26: ampgrant.wire.v1.StoredLostEpochs
-	(*RecordGroup)(nil),      // 27: ampgrant.wire.v1.RecordGroup
-	(*Lineage)(nil),          // 28: ampgrant.wire.v1.Lineage
-	(*RestoreHold)(nil),      // 29: ampgrant.wire.v1.RestoreHold
-	(*NodeKey)(nil),          // 30: ampgrant.wire.v1.NodeKey
-	(*WitnessTable)(nil),     // 31: ampgrant.wire.v1.WitnessTable
-	(*BackupManifest)(nil),   // 32: ampgrant.wire.v1.BackupManifest
-	(*ClockState)(nil),       // 33: ampgrant.wire.v1.ClockState
-	(*Version4Billing)(nil),  // 34: ampgrant.wire.v1.Version4Billing
-	(*PlanningItem)(nil),     // 35: ampgrant.wire.v1.PlanningItem
-	(*PasswordList)(nil),     // 36: ampgrant.wire.v1.PasswordList
-	(*DrainingCharger)(nil),  // 37: ampgrant.wire.v1.DrainingCharger
-	(*ChargerRecord)(nil),    // 38: ampgrant.wire.v1.ChargerRecord
-	(*Reading)(nil),          // 39: ampgrant.wire.v1.Reading
-	(*DepotDemand)(nil),      // 40: ampgrant.wire.v1.DepotDemand
-	(*Delegation)(nil),       // 41: ampgrant.wire.v1.Delegation
-	(*WriteResult)(nil),      // 42: ampgrant.wire.v1.WriteResult
+	(*StoredDepot)(nil),      // 1: ampgrant.wire.v1.StoredDepot
+	(*DisplacedKeys)(nil),    // 2: ampgrant.wire.v1.DisplacedKeys
+	(*StoredClient)(nil),     // 3: ampgrant.wire.v1.StoredClient
+	(*ClientResult)(nil),     // 4: ampgrant.wire.v1.ClientResult
+	(*PlanningRevision)(nil), // 5: ampgrant.wire.v1.PlanningRevision
+	(*PersonRevocation)(nil), // 6: ampgrant.wire.v1.PersonRevocation
+	(*ZoneOffset)(nil),       // 7: ampgrant.wire.v1.ZoneOffset
+	(*Rule)(nil),             // 8: ampgrant.wire.v1.Rule
+	(*Token)(nil),            // 9: ampgrant.wire.v1.Token
+	(*ControllerEntry)(nil),  // 10: ampgrant.wire.v1.ControllerEntry
+	(*StoredKeyTable)(nil),   // 11: ampgrant.wire.v1.StoredKeyTable
+	(*AuditEntry)(nil),       // 12: ampgrant.wire.v1.AuditEntry
+	(*AuditGap)(nil),         // 13: ampgrant.wire.v1.AuditGap
+	(*StoredFactQueue)(nil),  // 14: ampgrant.wire.v1.StoredFactQueue
+	(*ExpectedNode)(nil),     // 15: ampgrant.wire.v1.ExpectedNode
+	(*DepotWork)(nil),        // 16: ampgrant.wire.v1.DepotWork
+	(*Fragment)(nil),         // 17: ampgrant.wire.v1.Fragment
+	(*Recovery)(nil),         // 18: ampgrant.wire.v1.Recovery
+	(*DeviceBinding)(nil),    // 19: ampgrant.wire.v1.DeviceBinding
+	(*Depot)(nil),            // 20: ampgrant.wire.v1.Depot
+	(*StoredCapHistory)(nil), // 21: ampgrant.wire.v1.StoredCapHistory
+	(*OpenCapPeriod)(nil),    // 22: ampgrant.wire.v1.OpenCapPeriod
+	(*CapRecord)(nil),        // 23: ampgrant.wire.v1.CapRecord
+	(*StoredTotals)(nil),     // 24: ampgrant.wire.v1.StoredTotals
+	(*StoredLostEpochs)(nil), // 25: ampgrant.wire.v1.StoredLostEpochs
+	(*RecordGroup)(nil),      // 26: ampgrant.wire.v1.RecordGroup
+	(*Lineage)(nil),          // 27: ampgrant.wire.v1.Lineage
+	(*RestoreHold)(nil),      // 28: ampgrant.wire.v1.RestoreHold
+	(*NodeKey)(nil),          // 29: ampgrant.wire.v1.NodeKey
+	(*WitnessTable)(nil),     // 30: ampgrant.wire.v1.WitnessTable
+	(*BackupManifest)(nil),   // 31: ampgrant.wire.v1.BackupManifest
+	(*ClockState)(nil),       // 32: ampgrant.wire.v1.ClockState
+	(*Version4Billing)(nil),  // 33: ampgrant.wire.v1.Version4Billing
+	(*PlanningItem)(nil),     // 34: ampgrant.wire.v1.PlanningItem
+	(*PasswordList)(nil),     // 35: ampgrant.wire.v1.PasswordList
+	(*DrainingCharger)(nil),  // 36: ampgrant.wire.v1.DrainingCharger
+	(*ChargerRecord)(nil),    // 37: ampgrant.wire.v1.ChargerRecord
+	(*Reading)(nil),          // 38: ampgrant.wire.v1.Reading
+	(*DepotDemand)(nil),      // 39: ampgrant.wire.v1.DepotDemand
+	(*Delegation)(nil),       // 40: ampgrant.wire.v1.Delegation
+	(*WriteResult)(nil),      // 41: ampgrant.wire.v1.WriteResult
 }
 var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
-	8,  // 0: ampgrant.wire.v1.Snapshot.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
-	2,  // 1: ampgrant.wire.v1.Snapshot.depots:type_name -> ampgrant.wire.v1.StoredDepot
-	9,  // 2: ampgrant.wire.v1.Snapshot.rules:type_name -> ampgrant.wire.v1.Rule
-	10, // 3: ampgrant.wire.v1.Snapshot.tokens:type_name -> ampgrant.wire.v1.Token
-	11, // 4: ampgrant.wire.v1.Snapshot.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
-	4,  // 5: ampgrant.wire.v1.Snapshot.clients:type_name -> ampgrant.wire.v1.StoredClient
-	12, // 6: ampgrant.wire.v1.Snapshot.key_tables:type_name -> ampgrant.wire.v1.StoredKeyTable
-	13, // 7: ampgrant.wire.v1.Snapshot.routine_audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
-	13, // 8: ampgrant.wire.v1.Snapshot.critical_audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
-	3,  // 9: ampgrant.wire.v1.Snapshot.displaced_keys:type_name -> ampgrant.wire.v1.DisplacedKeys
-	13, // 10: ampgrant.wire.v1.Snapshot.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
-	14, // 11: ampgrant.wire.v1.Snapshot.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
-	15, // 12: ampgrant.wire.v1.Snapshot.fact_queues:type_name -> ampgrant.wire.v1.StoredFactQueue
-	16, // 13: ampgrant.wire.v1.Snapshot.nodes:type_name -> ampgrant.wire.v1.ExpectedNode
-	17, // 14: ampgrant.wire.v1.Snapshot.depot_work:type_name -> ampgrant.wire.v1.DepotWork
-	18, // 15: ampgrant.wire.v1.Snapshot.fragments:type_name -> ampgrant.wire.v1.Fragment
-	19, // 16: ampgrant.wire.v1.Snapshot.recovery:type_name -> ampgrant.wire.v1.Recovery
-	20, // 17: ampgrant.wire.v1.Snapshot.removed_bindings:type_name -> ampgrant.wire.v1.DeviceBinding
-	21, // 18: ampgrant.wire.v1.Snapshot.removed_elements:type_name -> ampgrant.wire.v1.Depot
-	22, // 19: ampgrant.wire.v1.Snapshot.cap_history:type_name -> ampgrant.wire.v1.StoredCapHistory
-	23, // 20: ampgrant.wire.v1.Snapshot.open_cap_periods:type_name -> ampgrant.wire.v1.OpenCapPeriod
-	24, // 21: ampgrant.wire.v1.Snapshot.cap_records:type_name -> ampgrant.wire.v1.CapRecord
-	25, // 22: ampgrant.wire.v1.Snapshot.totals:type_name -> ampgrant.wire.v1.StoredTotals
-	26, // 23: ampgrant.wire.v1.Snapshot.lost_epochs:type_name -> ampgrant.wire.v1.StoredLostEpochs
-	27, // 24: ampgrant.wire.v1.Snapshot.record_group:type_name -> ampgrant.wire.v1.RecordGroup
-	28, // 25: ampgrant.wire.v1.Snapshot.lineage:type_name -> ampgrant.wire.v1.Lineage
-	29, // 26: ampgrant.wire.v1.Snapshot.restore_holds:type_name -> ampgrant.wire.v1.RestoreHold
-	30, // 27: ampgrant.wire.v1.Snapshot.node_keys:type_name -> ampgrant.wire.v1.NodeKey
-	31, // 28: ampgrant.wire.v1.Snapshot.witnesses:type_name -> ampgrant.wire.v1.WitnessTable
-	32, // 29: ampgrant.wire.v1.Snapshot.manifest:type_name -> ampgrant.wire.v1.BackupManifest
-	33, // 30: ampgrant.wire.v1.Snapshot.clock:type_name -> ampgrant.wire.v1.ClockState
-	34, // 31: ampgrant.wire.v1.Snapshot.version4_billing:type_name -> ampgrant.wire.v1.Version4Billing
-	35, // 32: ampgrant.wire.v1.Snapshot.planning_items:type_name -> ampgrant.wire.v1.PlanningItem
-	6,  // 33: ampgrant.wire.v1.Snapshot.planning_revisions:type_name -> ampgrant.wire.v1.PlanningRevision
-	36, // 34: ampgrant.wire.v1.Snapshot.passwords:type_name -> ampgrant.wire.v1.PasswordList
-	7,  // 35: ampgrant.wire.v1.Snapshot.person_revocations:type_name -> ampgrant.wire.v1.PersonRevocation
-	1,  // 36: ampgrant.wire.v1.Snapshot.recorded_rule_ends:type_name -> ampgrant.wire.v1.RuleEndPosition
-	21, // 37: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
-	21, // 38: ampgrant.wire.v1.StoredDepot.removed_config:type_name -> ampgrant.wire.v1.Depot
-	37, // 39: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
-	38, // 40: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	39, // 41: ampgrant.wire.v1.StoredDepot.readings:type_name -> ampgrant.wire.v1.Reading
-	40, // 42: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
-	41, // 43: ampgrant.wire.v1.StoredDepot.delegation:type_name -> ampgrant.wire.v1.Delegation
-	5,  // 44: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
-	42, // 45: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	7,  // 0: ampgrant.wire.v1.Snapshot.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
+	1,  // 1: ampgrant.wire.v1.Snapshot.depots:type_name -> ampgrant.wire.v1.StoredDepot
+	8,  // 2: ampgrant.wire.v1.Snapshot.rules:type_name -> ampgrant.wire.v1.Rule
+	9,  // 3: ampgrant.wire.v1.Snapshot.tokens:type_name -> ampgrant.wire.v1.Token
+	10, // 4: ampgrant.wire.v1.Snapshot.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
+	3,  // 5: ampgrant.wire.v1.Snapshot.clients:type_name -> ampgrant.wire.v1.StoredClient
+	11, // 6: ampgrant.wire.v1.Snapshot.key_tables:type_name -> ampgrant.wire.v1.StoredKeyTable
+	12, // 7: ampgrant.wire.v1.Snapshot.routine_audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
+	12, // 8: ampgrant.wire.v1.Snapshot.critical_audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
+	2,  // 9: ampgrant.wire.v1.Snapshot.displaced_keys:type_name -> ampgrant.wire.v1.DisplacedKeys
+	12, // 10: ampgrant.wire.v1.Snapshot.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
+	13, // 11: ampgrant.wire.v1.Snapshot.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
+	14, // 12: ampgrant.wire.v1.Snapshot.fact_queues:type_name -> ampgrant.wire.v1.StoredFactQueue
+	15, // 13: ampgrant.wire.v1.Snapshot.nodes:type_name -> ampgrant.wire.v1.ExpectedNode
+	16, // 14: ampgrant.wire.v1.Snapshot.depot_work:type_name -> ampgrant.wire.v1.DepotWork
+	17, // 15: ampgrant.wire.v1.Snapshot.fragments:type_name -> ampgrant.wire.v1.Fragment
+	18, // 16: ampgrant.wire.v1.Snapshot.recovery:type_name -> ampgrant.wire.v1.Recovery
+	19, // 17: ampgrant.wire.v1.Snapshot.removed_bindings:type_name -> ampgrant.wire.v1.DeviceBinding
+	20, // 18: ampgrant.wire.v1.Snapshot.removed_elements:type_name -> ampgrant.wire.v1.Depot
+	21, // 19: ampgrant.wire.v1.Snapshot.cap_history:type_name -> ampgrant.wire.v1.StoredCapHistory
+	22, // 20: ampgrant.wire.v1.Snapshot.open_cap_periods:type_name -> ampgrant.wire.v1.OpenCapPeriod
+	23, // 21: ampgrant.wire.v1.Snapshot.cap_records:type_name -> ampgrant.wire.v1.CapRecord
+	24, // 22: ampgrant.wire.v1.Snapshot.totals:type_name -> ampgrant.wire.v1.StoredTotals
+	25, // 23: ampgrant.wire.v1.Snapshot.lost_epochs:type_name -> ampgrant.wire.v1.StoredLostEpochs
+	26, // 24: ampgrant.wire.v1.Snapshot.record_group:type_name -> ampgrant.wire.v1.RecordGroup
+	27, // 25: ampgrant.wire.v1.Snapshot.lineage:type_name -> ampgrant.wire.v1.Lineage
+	28, // 26: ampgrant.wire.v1.Snapshot.restore_holds:type_name -> ampgrant.wire.v1.RestoreHold
+	29, // 27: ampgrant.wire.v1.Snapshot.node_keys:type_name -> ampgrant.wire.v1.NodeKey
+	30, // 28: ampgrant.wire.v1.Snapshot.witnesses:type_name -> ampgrant.wire.v1.WitnessTable
+	31, // 29: ampgrant.wire.v1.Snapshot.manifest:type_name -> ampgrant.wire.v1.BackupManifest
+	32, // 30: ampgrant.wire.v1.Snapshot.clock:type_name -> ampgrant.wire.v1.ClockState
+	33, // 31: ampgrant.wire.v1.Snapshot.version4_billing:type_name -> ampgrant.wire.v1.Version4Billing
+	34, // 32: ampgrant.wire.v1.Snapshot.planning_items:type_name -> ampgrant.wire.v1.PlanningItem
+	5,  // 33: ampgrant.wire.v1.Snapshot.planning_revisions:type_name -> ampgrant.wire.v1.PlanningRevision
+	35, // 34: ampgrant.wire.v1.Snapshot.passwords:type_name -> ampgrant.wire.v1.PasswordList
+	6,  // 35: ampgrant.wire.v1.Snapshot.person_revocations:type_name -> ampgrant.wire.v1.PersonRevocation
+	20, // 36: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
+	20, // 37: ampgrant.wire.v1.StoredDepot.removed_config:type_name -> ampgrant.wire.v1.Depot
+	36, // 38: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
+	37, // 39: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	38, // 40: ampgrant.wire.v1.StoredDepot.readings:type_name -> ampgrant.wire.v1.Reading
+	39, // 41: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
+	40, // 42: ampgrant.wire.v1.StoredDepot.delegation:type_name -> ampgrant.wire.v1.Delegation
+	4,  // 43: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
+	41, // 44: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_snapshot_proto_init() }
@@ -1384,7 +1314,7 @@ func file_ampgrant_wire_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_snapshot_proto_rawDesc), len(file_ampgrant_wire_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -301,13 +301,6 @@ func (m *Snapshot) CloneVT() *Snapshot {
 		}
 		r.PersonRevocations = tmpContainer
 	}
-	if rhs := m.RecordedRuleEnds; rhs != nil {
-		tmpContainer := make([]*RuleEndPosition, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.RecordedRuleEnds = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -316,24 +309,6 @@ func (m *Snapshot) CloneVT() *Snapshot {
 }
 
 func (m *Snapshot) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *RuleEndPosition) CloneVT() *RuleEndPosition {
-	if m == nil {
-		return (*RuleEndPosition)(nil)
-	}
-	r := new(RuleEndPosition)
-	r.UnixMicros = m.UnixMicros
-	r.RuleId = m.RuleId
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *RuleEndPosition) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1094,50 +1069,11 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 			}
 		}
 	}
-	if len(this.RecordedRuleEnds) != len(that.RecordedRuleEnds) {
-		return false
-	}
-	for i, vx := range this.RecordedRuleEnds {
-		vy := that.RecordedRuleEnds[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &RuleEndPosition{}
-			}
-			if q == nil {
-				q = &RuleEndPosition{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Snapshot) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Snapshot)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *RuleEndPosition) EqualVT(that *RuleEndPosition) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.UnixMicros != that.UnixMicros {
-		return false
-	}
-	if this.RuleId != that.RuleId {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *RuleEndPosition) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*RuleEndPosition)
 	if !ok {
 		return false
 	}
@@ -1459,20 +1395,6 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.RecordedRuleEnds) > 0 {
-		for iNdEx := len(m.RecordedRuleEnds) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.RecordedRuleEnds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0xd
-			i--
-			dAtA[i] = 0x92
-		}
 	}
 	if len(m.PersonRevocations) > 0 {
 		for iNdEx := len(m.PersonRevocations) - 1; iNdEx >= 0; iNdEx-- {
@@ -2101,51 +2023,6 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.FormatVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatVersion))
-		i--
-		dAtA[i] = 0x8
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *RuleEndPosition) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *RuleEndPosition) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *RuleEndPosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.RuleId) > 0 {
-		i -= len(m.RuleId)
-		copy(dAtA[i:], m.RuleId)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RuleId)))
-		i--
-		dAtA[i] = 0x12
-	}
-	if m.UnixMicros != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMicros))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -2951,29 +2828,6 @@ func (m *Snapshot) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if len(m.RecordedRuleEnds) > 0 {
-		for _, e := range m.RecordedRuleEnds {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *RuleEndPosition) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.UnixMicros != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixMicros))
-	}
-	l = len(m.RuleId)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5045,142 +4899,6 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 			if err := m.PersonRevocations[len(m.PersonRevocations)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
-			iNdEx = postIndex
-		case 210:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecordedRuleEnds", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.RecordedRuleEnds = append(m.RecordedRuleEnds, &RuleEndPosition{})
-			if err := m.RecordedRuleEnds[len(m.RecordedRuleEnds)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *RuleEndPosition) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: RuleEndPosition: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: RuleEndPosition: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnixMicros", wireType)
-			}
-			m.UnixMicros = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UnixMicros |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RuleId", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.RuleId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

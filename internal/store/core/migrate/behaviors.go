@@ -133,8 +133,6 @@ const (
 	EqualControllerShares = Behavior(Version5)
 	// FactsDroppedAtOnce drops the oldest facts in the entry that overfills their queue, and knows neither dropped_facts nor defers_expiry.
 	FactsDroppedAtOnce = Behavior(Version5)
-	// UnrecordedRuleEnds writes no audit entry when a rule's end_time passes.
-	UnrecordedRuleEnds = Behavior(Version5)
 	// UndatedProfileDoubts stores no profile_doubt_epoch when a delegation is closed.
 	UndatedProfileDoubts = Behavior(Version5)
 	// AheadCallTimesByArrival treats an evicted call time as ahead of the clock if it was so at its arrival.
@@ -165,6 +163,8 @@ const (
 	ChangeableEndedSessions = Behavior(Version5)
 	// UnnoticedEventLosses logs no gap for an owner that has failed in an outage of the record store, and no event when a risk passes to another vehicle.
 	UnnoticedEventLosses = Behavior(Version5)
+	// NoRuleEnds knows no RuleEnds, so a rule whose end_time passes has no event.
+	NoRuleEnds = Behavior(Version5)
 	// NoRemovals knows no Removals, so the sessions and states of removed chargers and depots never end.
 	NoRemovals = Behavior(Version5)
 	// NoIdleRegisters counts unreported energy only by the registers at the starts of sessions.
