@@ -49,12 +49,16 @@ type ocppGateway struct {
 }
 
 func startOCPPGateway(t *testing.T, chargerID string, devices ...*wire.ClaimedDevices) *ocppGateway {
+	return startOCPPGatewayWithRecords(t, recordtest.NewStore(), chargerID, devices...)
+}
+
+func startOCPPGatewayWithRecords(t *testing.T, records *recordtest.Store, chargerID string, devices ...*wire.ClaimedDevices) *ocppGateway {
 	authority, listener := pkitest.New(t), listenOnLoopback(t)
 	claim := &wire.Claim{DepotId: "north", Epoch: 1, ChargerIds: []string{chargerID}, Devices: devices}
 	g := &ocppGateway{
 		testGateway: &testGateway{t: t, node: nodetest.New(t, authority, pki.RoleGateway, "gateway"), address: listener.Addr().String(), directory: make(fakeDirectory)},
 		authority:   authority,
-		records:     recordtest.NewStore(),
+		records:     records,
 		controller:  startController(t, authority, claim, func(context.Context, *wire.RelayUplink) {}),
 		client:      &http.Client{Transport: &http.Transport{TLSClientConfig: authority.GetChargerIssuer().OCPPClientConfig()}},
 		chargerID:   chargerID, passwordsPath: filepath.Join(t.TempDir(), "ocpp"), csmsPasswordsPath: filepath.Join(t.TempDir(), "csms"),
@@ -202,6 +206,19 @@ func TestCSMSIsNotDialedWhileAnotherGatewayAwaitsItsReply(t *testing.T) {
 	require.Zero(t, g.csmsRequestCount.Load())
 	other.Release(claimed.Claim)
 	require.Eventually(t, func() bool { return g.csmsRequestCount.Load() > 0 }, testTimeout, pollInterval)
+}
+
+func TestAnotherGatewayKeepsTheChoiceOfTheCSMSInItsOutage(t *testing.T) {
+	t.Parallel()
+	g := startOCPPGateway(t, "a")
+	g.serveCSMS.Store(new(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if socket, err := websocket.Accept(writer, request, &websocket.AcceptOptions{Subprotocols: []string{"ocpp2.0.1"}}); err == nil {
+			discardMessages(t.Context(), socket)
+		}
+	})))
+	require.Eventually(t, func() bool { return g.connectCharger().Subprotocol() == "ocpp2.0.1" }, testTimeout, pollInterval)
+	other := startOCPPGatewayWithRecords(t, g.records, "a")
+	require.Eventually(t, func() bool { return other.connectCharger().Subprotocol() == "ocpp2.0.1" }, testTimeout, pollInterval)
 }
 
 func TestCSMSIsDialedAgainOnlyOnceTheChargerHasAnsweredAPing(t *testing.T) {

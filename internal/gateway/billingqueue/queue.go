@@ -46,7 +46,7 @@ func (q *Queue) Execute(ctx context.Context, command *wire.BillingCommand) (*wir
 	switch operation := command.Operation.(type) {
 	case *wire.BillingCommand_ClaimQueue:
 		var claimed recordclient.ClaimedQueue
-		if claimed, err = q.outbox.Attach(ctx, claim.ChargerID); err == nil {
+		if claimed, err = q.outbox.AttachWithVersion(ctx, claim.ChargerID, operation.ClaimQueue.ChosenOcppVersion); err == nil {
 			result.Queue = claimed.Queue
 			q.replaceClaim(claimed.Claim)
 		}

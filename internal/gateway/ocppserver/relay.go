@@ -169,6 +169,9 @@ func (r *relay) applyOutputLocked(messages [][]byte, command *wire.BillingComman
 }
 
 func (r *relay) execute(command *wire.BillingCommand) {
+	if claim := command.GetClaimQueue(); claim != nil && r.connection != nil && len(r.connection.offeredVersions) > 1 {
+		claim.ChosenOcppVersion = r.server.config.Upstream.getChosenVersion(r.chargerID)
+	}
 	if r.waitForAdmission() {
 		result, err := r.queue.Execute(r.ctx, command)
 		r.update(func(now time.Time) { r.proxy.HandleCommandResult(now, result, err) })

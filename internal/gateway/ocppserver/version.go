@@ -1,6 +1,7 @@
 package ocppserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,27 +69,36 @@ func (c *Connection) chooseVersions(ctx context.Context) (versions []string, neg
 	if upstream == nil || len(c.offeredVersions) < 2 {
 		return subprotocols, nil
 	}
-	if c.admission == nil && !c.hasOpenAttempt(ctx) {
-		ctx, cancel := context.WithTimeout(ctx, negotiationTimeout)
-		defer cancel()
-		negotiated, _ = c.negotiateUpstream(ctx) // The relay tries again, and logs the error.
-	}
-	for _, key := range []string{c.chargerID, anyCharger} {
-		if version, exists := upstream.versionsByCharger.Load(key); exists {
-			return []string{version.(string)}, negotiated
+	var queue *wire.BillingQueue
+	if c.admission == nil {
+		// A dial would displace a connection that awaits the reply to a billing message.
+		if queue = c.claimQueue(ctx); queue.GetAttempt() == nil {
+			ctx, cancel := context.WithTimeout(ctx, negotiationTimeout)
+			defer cancel()
+			negotiated, _ = c.negotiateUpstream(ctx) // The relay tries again, and logs the error.
 		}
 	}
+	storedVersion := string(parseVersion(queue.GetChosenOcppVersion()))
+	if storedVersion != "" {
+		upstream.versionsByCharger.LoadOrStore(anyCharger, storedVersion)
+	}
 	// Nearly every CSMS speaks 1.6.
-	return []string{string(codec.Version16)}, nil
+	return []string{cmp.Or(upstream.getChosenVersion(c.chargerID), storedVersion, upstream.getChosenVersion(anyCharger), string(codec.Version16))}, negotiated
 }
 
-// hasOpenAttempt reports whether a dial would displace a connection that awaits the reply to a billing message.
-// Its claim keeps the queue's previous holder from beginning another attempt.
-func (c *Connection) hasOpenAttempt(ctx context.Context) bool {
+// getChosenVersion returns "" if the CSMS has made no choice for chargerID at this gateway.
+func (u *Upstream) getChosenVersion(chargerID string) string {
+	stored, _ := u.versionsByCharger.Load(chargerID)
+	version, _ := stored.(string)
+	return version
+}
+
+// claimQueue keeps the queue's previous holder from beginning another attempt. It returns nil if the outbox does not answer.
+func (c *Connection) claimQueue(ctx context.Context) *wire.BillingQueue {
 	ctx, cancel := context.WithTimeout(ctx, negotiationTimeout)
 	defer cancel()
 	result, _ := c.queue.Execute(ctx, &wire.BillingCommand{Operation: &wire.BillingCommand_ClaimQueue{ClaimQueue: &wire.ClaimBillingQueue{}}}) // The relay claims it again.
-	return result.GetQueue().GetAttempt() != nil
+	return result.GetQueue()
 }
 
 // negotiateUpstream offers the CSMS the charger's versions, and remembers its choice.

@@ -84,8 +84,13 @@ func (c *Commands) claimQueue(ctx context.Context, claim Claim, request *wire.Cl
 
 // Attach implements Outbox.
 func (c *Commands) Attach(ctx context.Context, chargerID string) (ClaimedQueue, error) {
+	return c.AttachWithVersion(ctx, chargerID, "")
+}
+
+// AttachWithVersion implements Outbox.
+func (c *Commands) AttachWithVersion(ctx context.Context, chargerID, chosenVersion string) (ClaimedQueue, error) {
 	claim := Claim{ChargerID: chargerID, Number: c.lastClaimNumber.Add(1)}
-	claimed, err := c.claimQueue(ctx, claim, &wire.ClaimBillingQueue{})
+	claimed, err := c.claimQueue(ctx, claim, &wire.ClaimBillingQueue{ChosenOcppVersion: chosenVersion})
 	if errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrNotSent) {
 		c.Release(claim)
 	}

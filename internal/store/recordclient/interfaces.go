@@ -53,6 +53,8 @@ type Outbox interface {
 	// Attach claims the queue of a charger that has connected to this gateway, and fences any other
 	// holder. While the latest returned queue has a PendingCount of 0, the gateway may relay directly.
 	Attach(ctx context.Context, chargerID string) (ClaimedQueue, error)
+	// AttachWithVersion also stores chosenVersion as the queue's ChosenOcppVersion, unless it is empty.
+	AttachWithVersion(ctx context.Context, chargerID, chosenVersion string) (ClaimedQueue, error)
 	// ClaimOrphans claims up to limit queues with deliverable messages whose holder is absent or has
 	// lost its lease. It also returns, under their existing Claim, this client's queues to which an admin
 	// has added messages, even if limit is 0. It writes nothing if there are none, and should be

@@ -12,6 +12,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // The limits of the outbox.
@@ -118,6 +119,9 @@ func (t *transaction) claimQueue(claim *wire.BillingClaim, request *wire.ClaimBi
 	}
 	if t.requireHolder(claim) {
 		t.queue.HasUnannouncedMessages = false
+		if request.ChosenOcppVersion != "" && !migrate.NoChosenVersions.AppliesTo(t.environment.FormatVersion) {
+			t.queue.ChosenOcppVersion = request.ChosenOcppVersion
+		}
 	}
 }
 

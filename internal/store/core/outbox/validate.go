@@ -26,6 +26,8 @@ func Validate(command *wire.BillingCommand) error {
 	switch operation := command.Operation.(type) {
 	case nil:
 		return errors.New("the command has no operation")
+	case *wire.BillingCommand_ClaimQueue:
+		return validateIdentifier("chosen_ocpp_version", operation.ClaimQueue.GetChosenOcppVersion())
 	case *wire.BillingCommand_AppendMessage:
 		return validateMessage(operation.AppendMessage.GetMessage())
 	case *wire.BillingCommand_FinishAttempt:

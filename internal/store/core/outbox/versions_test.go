@@ -12,7 +12,7 @@ import (
 )
 
 // A store of cluster version 5 must reach the same state from the commands of a later gateway.
-func TestRefusalsAndUnansweredIDsAreStoredOnlyAfterTheFinalization(t *testing.T) {
+func TestRefusalsVersionsAndUnansweredIDsAreStoredOnlyAfterTheFinalization(t *testing.T) {
 	for formatVersion, isStored := range map[uint32]bool{recordstate.FirstFormatVersion: false, recordstate.FormatVersion: true} {
 		store, environment := &kv.Memory{}, outbox.Environment{FormatVersion: formatVersion, QuotaBytes: outbox.DefaultQuotaBytes}
 		applyCommand := func(command *wire.BillingCommand) *wire.BillingResult {
@@ -26,7 +26,10 @@ func TestRefusalsAndUnansweredIDsAreStoredOnlyAfterTheFinalization(t *testing.T)
 			request.Sequence = message.Sequence
 			return message, applyCommand(&wire.BillingCommand{Operation: &wire.BillingCommand_FinishAttempt{FinishAttempt: request}}).Queue
 		}
-		applyCommand(&wire.BillingCommand{Operation: &wire.BillingCommand_ClaimQueue{ClaimQueue: &wire.ClaimBillingQueue{}}})
+		for _, version := range []string{"ocpp2.0.1", ""} {
+			queue := applyCommand(&wire.BillingCommand{Operation: &wire.BillingCommand_ClaimQueue{ClaimQueue: &wire.ClaimBillingQueue{ChosenOcppVersion: version}}}).Queue
+			require.Equal(t, isStored, queue.ChosenOcppVersion == "ocpp2.0.1")
+		}
 		for _, unansweredID := range []string{"", "relayed"} {
 			appended := buildMessage("start" + unansweredID)
 			appended.TransactionId, appended.UnansweredMessageId = "5", unansweredID

@@ -21,8 +21,8 @@ const (
 	urgentRelayTimeout = 250 * time.Millisecond
 	// maxResultBytes bounds the result that is kept for a repetition.
 	maxResultBytes = 4 << 10
-	// maxTriggeredCount bounds the triggered samples that wait in memory after an error.
-	maxTriggeredCount = 8
+	// maxAbandonedCount bounds the entries for which isAbandoned holds.
+	maxAbandonedCount = 4 * MaxQueuedCalls
 	// minRepetitionDelay is below the time for which any charger awaits a result.
 	minRepetitionDelay = 5 * time.Second
 	// maxNotificationCount bounds the notifications of that time to which a new one is compared.
@@ -52,7 +52,8 @@ type entry struct {
 	// notificationDigest is that of newMessage.
 	notificationDigest string
 	// isTriggered is set for a sample that the charger may not repeat, until it has done so.
-	isTriggered bool
+	isTriggered     bool
+	isTransactional bool
 	// isMalformed is set if the payload is not JSON. The outbox then keeps it as a rejected message.
 	isMalformed bool
 	needsOutbox bool
@@ -143,12 +144,12 @@ func (p *Proxy) addEntry(now time.Time, frame codec.Frame, isMalformed, isTrigge
 	}
 	for _, e := range q.entries {
 		if e.state == entryFailed && !e.isTriggered && IsTransactional(frame) && !isTriggered {
-			e.state, q.hasDropped = entryDropped, q.hasDropped || IsTransactional(getFrame(e.message))
+			e.state, q.hasDropped = entryDropped, q.hasDropped || e.isTransactional
 		}
 	}
 	q.entries = append(q.entries, &entry{
 		message: message, replyID: frame.ID, receivedAt: now, notificationDigest: notificationDigest,
-		isTriggered: isTriggered, isMalformed: isMalformed, needsOutbox: isMalformed,
+		isTransactional: IsTransactional(frame), isTriggered: isTriggered, isMalformed: isMalformed, needsOutbox: isMalformed,
 	})
 }
 
@@ -202,14 +203,30 @@ func (p *Proxy) stepEntries(now time.Time) {
 			p.output.Failure = fmt.Errorf("%w to %s within %v, and the outbox has not taken it", ErrUnavailable, e.message.Action, HoldTimeout)
 		}
 	}
-	triggeredCount := 0
-	q.entries = slices.DeleteFunc(q.entries, func(e *entry) bool {
-		if e.isTriggered && e.state == entryFailed {
-			triggeredCount++
-			return triggeredCount > maxTriggeredCount && !e.mayBeStored() && e.sent == nil
+}
+
+// isAbandoned is true after an error for a message that a charger need not repeat. It waits in memory, but blocks no call.
+func (e *entry) isAbandoned() bool {
+	return (e.state == entryFailed || e.state == entryDropped) && (e.isTriggered || !e.isTransactional)
+}
+
+// trimAbandoned gives up the oldest abandoned entries beyond their bounds. The first entry stays, since the outbox may have it.
+func (p *Proxy) trimAbandoned() {
+	q, count, byteCount := &p.billing, 0, 0
+	for _, e := range q.entries {
+		if e.isAbandoned() {
+			count, byteCount = count+1, byteCount+len(e.message.Payload)
 		}
-		return false
-	})
+	}
+	for index := 1; index < len(q.entries) && (count > maxAbandonedCount || byteCount > maxQueuedBytes); {
+		e := q.entries[index]
+		if !e.isAbandoned() || e.sent != nil {
+			index++
+			continue
+		}
+		count, byteCount, q.entries = count-1, byteCount-len(e.message.Payload), slices.Delete(q.entries, index, index+1)
+		p.lossWarning = fmt.Sprintf("has given up a %s that neither the CSMS nor the outbox could take", e.message.Action)
+	}
 }
 
 // selectEntry returns the entry to relay directly, or nil. Nothing may be queued ahead of it.

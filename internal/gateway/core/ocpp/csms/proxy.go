@@ -124,7 +124,7 @@ func NewProxy(config Config) *Proxy {
 	if dropped := config.History.dropped; dropped != nil {
 		for _, earlier := range *dropped {
 			p.billing.entries = append(p.billing.entries, &entry{
-				message: earlier.message.CloneVT(), state: entryDropped, isMalformed: earlier.isMalformed, needsOutbox: true, appendCount: 1,
+				message: earlier.message.CloneVT(), state: entryDropped, isTransactional: earlier.isTransactional, isMalformed: earlier.isMalformed, needsOutbox: true, appendCount: 1,
 			})
 		}
 	}
@@ -150,12 +150,15 @@ func (p *Proxy) HandleCall(now time.Time, frame codec.Frame, isTriggered bool) {
 	default:
 		p.addRequest(now, frame)
 	}
-	count, byteCount := len(p.requests.pending)+len(p.billing.entries), 0
+	p.trimAbandoned()
+	count, byteCount := len(p.requests.pending), 0
 	for _, r := range p.requests.pending {
 		byteCount += len(r.frame.Payload)
 	}
 	for _, e := range p.billing.entries {
-		byteCount += len(e.message.Payload)
+		if !e.isAbandoned() {
+			count, byteCount = count+1, byteCount+len(e.message.Payload)
+		}
 	}
 	if count > MaxQueuedCalls || byteCount > maxQueuedBytes {
 		p.output.Failure = fmt.Errorf("%w: %d calls of %d bytes", ErrOverflow, count, byteCount)

@@ -8,8 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/gateway/billingqueue"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/csms"
 	"github.com/veltra-depots/ampgrant/internal/store/recordclient/recordtest"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 // newDrainingWorld returns a gateway that has just begun to deliver three samples.
@@ -146,4 +149,46 @@ func TestCopyWhoseErrorTheCSMSRepeatsForItsIDIsRejected(t *testing.T) {
 	w.advance(3 * time.Minute)
 	require.Equal(t, []string{`{"transactionId":5,"index":0}`, `{"transactionId":5}`}, listPayloads(w.accepted))
 	require.True(t, w.store.ListMessages(rejected)[0].IsPossiblyDuplicated)
+}
+
+func TestNotificationsThatHaveHadErrorsNeverCloseTheConnection(t *testing.T) {
+	w := newWorld(t)
+	w.isDown = true
+	w.store.SetFault(recordtest.Unreachable)
+	g := w.connect(codec.Version16)
+	for round := range 3 {
+		for index := range 2 * csms.MaxQueuedCalls {
+			w.send(g, "MeterValues", fmt.Sprintf(`{"timestamp":"%d-%d"}`, round, index))
+			w.advance(csms.ErrorDelay)
+		}
+		w.send(g, "StopTransaction", `{"transactionId":5}`)
+		require.NoError(t, g.failure)
+		history := g.GetHistory()
+		require.Equal(t, round == 2, strings.Contains(g.GetWarning(), "has given up a MeterValues"))
+		g.kill()
+		client := w.store.NewClient()
+		g = w.addGateway(client, billingqueue.New(client, "charger"), csms.NewProxy(csms.Config{Version: codec.Version16, History: history}))
+	}
+	w.isDown = false
+	w.store.SetFault(recordtest.NoFault)
+	w.advance(time.Minute)
+	require.Len(t, w.accepted, 4*csms.MaxQueuedCalls)
+	require.JSONEq(t, `{"timestamp":"2-127"}`, string(w.accepted[len(w.accepted)-1].Payload))
+}
+
+func TestKnownFaultOfAnErrorForARepetitionByTheCharger(t *testing.T) {
+	w := newWorld(t)
+	w.replyDelay = time.Second
+	g := w.connect(codec.Version16)
+	w.send(g, "StopTransaction", `{"transactionId":5}`)
+	g.kill()
+	w.reactOnce("InternalError")
+	w.stop(w.connect(codec.Version16), "5")
+	w.advance(time.Minute)
+	require.Len(t, w.accepted, 2)
+	var failure error
+	if w.accepted[0].ID != w.accepted[1].ID {
+		failure = fmt.Errorf("the copies have the ids %s and %s", w.accepted[0].ID, w.accepted[1].ID)
+	}
+	knownbug.ExpectFailure(t, "an error changes the id of a charger's repetition", "the copies have the ids", failure)
 }

@@ -1,12 +1,14 @@
 package metering_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/metering"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 func TestRiseAboveThePowerOfTheStationNeedsAConfirmation(t *testing.T) {
@@ -27,4 +29,17 @@ func TestRiseAboveThePowerOfTheStationNeedsAConfirmation(t *testing.T) {
 			require.InDelta(t, test.expectedWh[index], register.GetEnergyWh(), 0, "%s, reading %d", name, index)
 		}
 	}
+}
+
+func TestKnownFaultOfALastingJumpOfTheRegister(t *testing.T) {
+	var register metering.Register
+	register.Record(metering.Reading{StartWh: new(5e6)}, startedAt, 22_000)
+	for index, riseWh := range []float64{50_300, 50_600} {
+		register.Record(metering.Reading{RegisterWh: new(5e6 + riseWh)}, startedAt.Add(time.Duration(index+1)*time.Minute), 22_000)
+	}
+	var failure error
+	if energyWh := register.GetEnergyWh(); energyWh > 1000 {
+		failure = fmt.Errorf("a station of 22 kW has %.0f Wh after 2 minutes", energyWh)
+	}
+	knownbug.ExpectFailure(t, "a lasting jump of the register counts", "has 50600 Wh", failure)
 }
