@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/veltra-depots/ampgrant/internal/common/deadlines"
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/passwordfile"
@@ -64,8 +62,8 @@ type Server struct {
 	agreedAt atomic.Int64
 
 	deadlines deadlines.Queue[*Connection]
-	// largeMessagePermits is shared by the chargers.
-	largeMessagePermits *semaphore.Weighted
+	// largeMessageBudget is shared by the chargers.
+	largeMessageBudget *wsconn.Budget
 
 	// histories maps a device id to its ocpp.DeviceHistory, unless that is the zero value.
 	histories sync.Map
@@ -82,7 +80,7 @@ func New(config Config, localNode *node.Node, router Router) *Server {
 	listener.close = sync.OnceFunc(func() { close(listener.closed) })
 	s := &Server{
 		config: config, node: localNode, router: router, listener: listener, startedAt: time.Now(),
-		largeMessagePermits: wsconn.NewLargeMessagePermits(),
+		largeMessageBudget: wsconn.NewDefaultBudget(),
 	}
 	s.agreement.Store(&ocpp.Agreement{})
 	if config.Passwords != nil {

@@ -96,7 +96,7 @@ func (s *Server) openSocket(writer http.ResponseWriter, request *http.Request, s
 	}
 	detachErr := pending.Detach(func(socket *polled.Socket, unread []byte) func() {
 		upgraded.Unread = append(upgraded.Unread, unread...)
-		opened = wsconn.NewConn(socket, upgraded, s.largeMessagePermits)
+		opened = wsconn.NewConn(socket, upgraded, s.largeMessageBudget)
 		return opened.ShutDown
 	})
 	if detachErr != nil {

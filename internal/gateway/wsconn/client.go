@@ -17,7 +17,6 @@ import (
 	"sync"
 
 	"golang.org/x/net/http/httpguts"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/polled"
 	"github.com/veltra-depots/ampgrant/internal/gateway/tlsrecord"
@@ -34,8 +33,8 @@ var ErrUnofferedSubprotocol = errors.New("the upgrade's response has a subprotoc
 
 // Client opens connections, and runs an event loop for them while any is open. It is safe for concurrent use.
 type Client struct {
-	tlsConfig           *tls.Config
-	largeMessagePermits *semaphore.Weighted
+	tlsConfig *tls.Config
+	budget    *Budget
 
 	// mutex guards the fields below. set is nil while socketCount is 0.
 	mutex       sync.Mutex
@@ -49,7 +48,7 @@ func NewClient(tlsConfig *tls.Config) *Client {
 	if tlsConfig == nil {
 		tlsConfig = &tls.Config{}
 	}
-	return &Client{tlsConfig: tlsConfig, largeMessagePermits: NewLargeMessagePermits()}
+	return &Client{tlsConfig: tlsConfig, budget: NewDefaultBudget()}
 }
 
 // Dial upgrades request, whose scheme is ws or wss, within its context. It follows no redirect. response has no body, and
@@ -92,7 +91,7 @@ func (c *Client) Dial(request *http.Request, subprotocols []string) (opened *Con
 		c.releaseSet()
 		return nil, nil, err
 	}
-	return NewConn(socket, Upgraded{Unread: slices.Concat(unread, secured.Unread), isClient: true}, c.largeMessagePermits), response, nil
+	return NewConn(socket, Upgraded{Unread: slices.Concat(unread, secured.Unread), isClient: true}, c.budget), response, nil
 }
 
 // requestUpgrade makes the checks of RFC 6455, 4.1.

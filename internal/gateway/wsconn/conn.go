@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/gobwas/ws"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/prefetch"
@@ -69,9 +68,9 @@ type Conn struct {
 }
 
 // NewConn takes over a paused socket. Start begins to read it.
-func NewConn(socket *polled.Socket, upgraded Upgraded, largeMessagePermits *semaphore.Weighted) *Conn {
+func NewConn(socket *polled.Socket, upgraded Upgraded, budget *Budget) *Conn {
 	c := &Conn{socket: socket, isCompressed: upgraded.IsCompressed, isClient: upgraded.isClient}
-	c.reader = reader{conn: c, input: upgraded.Unread, limiter: *rate.NewLimiter(BytesPerSecond, BurstBytes), largeMessagePermits: largeMessagePermits}
+	c.reader = reader{conn: c, input: upgraded.Unread, limiter: *rate.NewLimiter(BytesPerSecond, BurstBytes), budget: budget}
 	return c
 }
 

@@ -3,8 +3,6 @@ package wsconn
 import (
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
 
@@ -15,9 +13,11 @@ const (
 	BurstBytes = 2 * codec.MaxMessageBytes
 	// messageOverheadBytes is added to each message, so a charger empties its queue at about 100 messages a second.
 	messageOverheadBytes = 512
-	// LargeMessageBytes is exceeded by at most maxLargeMessageCount messages in memory.
-	LargeMessageBytes    = 32 << 10
-	maxLargeMessageCount = 64
+	// LargeMessageBytes is the size above which messages share largeMessageBudgetBytes.
+	LargeMessageBytes       = 32 << 10
+	largeMessageBudgetBytes = 64 * codec.MaxMessageBytes
+	// largeMessageStallTimeout leaves a waiting peer half of the second in which it must follow a cut.
+	largeMessageStallTimeout = 500 * time.Millisecond
 	// largeMessageTimeout closes a connection that has waited for its turn and read such a message for that long.
 	largeMessageTimeout = 2 * time.Minute
 	// MaxUnsentBytes bounds the memory of a peer that does not read.
@@ -25,8 +25,3 @@ const (
 	// ReadBufferBytes is a size at which HandleReadable never outgrows its buffer.
 	ReadBufferBytes = 32 << 10
 )
-
-// NewLargeMessagePermits returns the semaphore that the large messages of many peers share.
-func NewLargeMessagePermits() *semaphore.Weighted {
-	return semaphore.NewWeighted(maxLargeMessageCount)
-}

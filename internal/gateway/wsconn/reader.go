@@ -14,7 +14,6 @@ import (
 
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsflate"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
@@ -52,10 +51,10 @@ type reader struct {
 
 	limiter rate.Limiter
 	// delay must pass before the next frame is handled.
-	delay               time.Duration
-	largeMessagePermits *semaphore.Weighted
-	// largeMessageTimer is nil unless the reader holds one of largeMessagePermits.
-	largeMessageTimer *time.Timer
+	delay  time.Duration
+	budget *Budget
+	// share is nil unless the present message is large.
+	share *share
 
 	// headerSource and headerBuffer are fields only to spare each frame two allocations.
 	headerSource bytes.Reader
@@ -93,6 +92,7 @@ func (r *reader) catchUp(readErr error) {
 
 // handleInput handles the complete frames in input, which starts with r.input, and stores the rest there.
 func (r *reader) handleInput(input []byte, mayBlock bool) (err error) {
+	r.budget.recordIdle(r.share, false)
 	rest := input
 	for frameCount := 0; err == nil && (len(rest) > 0 || r.delay > 0); frameCount++ {
 		switch {
@@ -113,7 +113,8 @@ func (r *reader) handleInput(input []byte, mayBlock bool) (err error) {
 	default:
 		r.input = bytes.Clone(rest)
 	}
-	if errors.Is(err, errIncomplete) {
+	if err == nil || errors.Is(err, errIncomplete) {
+		r.budget.recordIdle(r.share, true)
 		return nil
 	}
 	return err
@@ -127,7 +128,12 @@ func (r *reader) handleFrame(input []byte, mayBlock bool) ([]byte, error) {
 	}
 	isData, messageBytes := header.OpCode.IsData(), len(r.fragments)+int(header.Length)
 	if isData && messageBytes > LargeMessageBytes {
-		err = r.acquirePermit(mayBlock)
+		// Only an uncompressed final frame shows the size of its message.
+		byteCount := codec.MaxMessageBytes
+		if header.Fin && !r.compression.IsCompressed() {
+			byteCount = messageBytes
+		}
+		err = r.acquireShare(byteCount, mayBlock)
 	}
 	switch {
 	case err != nil:
@@ -204,7 +210,7 @@ func (r *reader) handleData(payload []byte, isFinal bool) (err error) {
 		return nil
 	}
 	r.fragments = nil
-	defer r.releasePermit()
+	defer r.releaseShare()
 	if r.compression.IsCompressed() {
 		compressedBytes := len(payload)
 		if payload, err = r.decompressMessage(payload); err != nil {
@@ -222,7 +228,7 @@ var decompressors = sync.Pool{New: func() any { return flate.NewReader(nil) }}
 func (r *reader) decompressMessage(compressed []byte) ([]byte, error) {
 	message, err := decompressPrefix(compressed, LargeMessageBytes+1)
 	if err == nil && len(message) > LargeMessageBytes {
-		if err = r.acquirePermit(true); err == nil {
+		if err = r.acquireShare(codec.MaxMessageBytes, true); err == nil {
 			message, err = decompressPrefix(compressed, codec.MaxMessageBytes+1)
 		}
 	}
@@ -242,27 +248,20 @@ func decompressPrefix(compressed []byte, maxBytes int64) ([]byte, error) {
 	return io.ReadAll(io.LimitReader(decompressor, maxBytes))
 }
 
-func (r *reader) acquirePermit(mayBlock bool) error {
-	if r.largeMessageTimer != nil {
-		return nil
-	} else if !mayBlock {
-		return errNeedsGoroutine
+func (r *reader) acquireShare(byteCount int, mayBlock bool) (err error) {
+	switch {
+	case r.share != nil:
+	case !mayBlock:
+		err = errNeedsGoroutine
+	default:
+		r.share, err = r.budget.acquireShare(r.conn, int64(byteCount))
 	}
-	timer := time.AfterFunc(largeMessageTimeout, r.conn.ShutDown)
-	if err := r.conn.runUntilShutDown(func(ctx context.Context) error { return r.largeMessagePermits.Acquire(ctx, 1) }); err != nil {
-		timer.Stop()
-		return err
-	}
-	r.largeMessageTimer = timer
-	return nil
+	return err
 }
 
-func (r *reader) releasePermit() {
-	if r.largeMessageTimer != nil {
-		r.largeMessageTimer.Stop()
-		r.largeMessageTimer = nil
-		r.largeMessagePermits.Release(1)
-	}
+func (r *reader) releaseShare() {
+	r.budget.releaseShare(r.share)
+	r.share = nil
 }
 
 func (r *reader) end(cause error) {
@@ -271,7 +270,7 @@ func (r *reader) end(cause error) {
 	} else if errors.Is(cause, ErrMessageTooBig) {
 		r.conn.writeCloseFrame(ws.StatusMessageTooBig, cause.Error())
 	}
-	r.releasePermit()
+	r.releaseShare()
 	r.input, r.fragments = nil, nil
 	r.conn.stopWaiting()
 	r.handler.HandleEnd(cause)

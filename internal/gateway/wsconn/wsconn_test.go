@@ -17,7 +17,6 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/veltra-depots/ampgrant/internal/common/socket"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
@@ -42,21 +41,25 @@ func (h *echoHandler) waitForEnd() error {
 	return <-h.causes
 }
 
-// echoServer has one event loop, and one permit for a large message.
+// echoServer has one event loop, and the budget for one message of the largest size.
 type echoServer struct {
 	t        *testing.T
 	address  string
-	permits  *semaphore.Weighted
+	budget   *wsconn.Budget
 	handlers chan *echoHandler
 }
 
 type connectionKey struct{}
 
 func startEchoServer(t *testing.T) *echoServer {
+	return startEchoServerWithStallTimeout(t, time.Hour)
+}
+
+func startEchoServerWithStallTimeout(t *testing.T, stallTimeout time.Duration) *echoServer {
 	t.Parallel()
 	set, err := polled.NewSet()
 	require.NoError(t, err)
-	s := &echoServer{t: t, permits: semaphore.NewWeighted(1), handlers: make(chan *echoHandler, 1)}
+	s := &echoServer{t: t, budget: wsconn.NewBudget(codec.MaxMessageBytes, stallTimeout), handlers: make(chan *echoHandler, 1)}
 	ctx, cancel := context.WithCancel(context.Background())
 	result, buffer := make(chan error), make([]byte, 1<<15)
 	go func() {
@@ -75,7 +78,7 @@ func startEchoServer(t *testing.T) *echoServer {
 		h := &echoHandler{causes: make(chan error, 1), isClosed: make(chan struct{})}
 		added, err := set.Add(polled.Config{Connection: tcp, Layer: tlsrecord.Plain{}, MaxUnsentBytes: wsconn.MaxUnsentBytes, HandleClose: func() { close(h.isClosed) }})
 		assert.NoError(t, err)
-		h.conn = wsconn.NewConn(added, upgraded, s.permits)
+		h.conn = wsconn.NewConn(added, upgraded, s.budget)
 		h.conn.Start(h)
 		t.Cleanup(func() { h.conn.ShutDown(); <-h.isClosed })
 		s.handlers <- h
@@ -206,20 +209,39 @@ func TestSizeLimitAppliesAfterDecompression(t *testing.T) {
 	client, handler := s.dial(websocket.CompressionNoContextTakeover)
 	require.NoError(t, client.Write(t.Context(), websocket.MessageText, make([]byte, codec.MaxMessageBytes+1)))
 	require.ErrorIs(t, handler.waitForEnd(), wsconn.ErrMessageTooBig)
-	require.True(t, s.permits.TryAcquire(1))
+	require.Zero(t, s.budget.CountShares())
+}
+
+// dialStalled returns once the start of a message of byteCount holds its share of the budget.
+func (s *echoServer) dialStalled(byteCount int) *rawClient {
+	shareCount := s.budget.CountShares()
+	client := s.dialRaw("", encodeFrame(ws.OpText, true, strings.Repeat("a", byteCount))[:100])
+	require.Eventually(s.t, func() bool { return s.budget.CountShares() > shareCount }, time.Minute, time.Millisecond)
+	return client
+}
+
+func TestStalledMessagesTakeOnlyTheirOwnSizeFromTheBudget(t *testing.T) {
+	s := startEchoServer(t)
+	for range 3 {
+		s.dialStalled(wsconn.LargeMessageBytes + 1)
+	}
+	client, _ := s.dial(websocket.CompressionDisabled)
+	requireEcho(t, client, make([]byte, wsconn.LargeMessageBytes+1))
+}
+
+func TestStalledMessageLosesItsShareToAPeerThatWaits(t *testing.T) {
+	s := startEchoServerWithStallTimeout(t, 10*time.Millisecond)
+	stalled := s.dialStalled(codec.MaxMessageBytes)
+	waiting := s.dialRaw("", encodeFrame(ws.OpText, true, strings.Repeat("a", wsconn.LargeMessageBytes+1)))
+	require.NoError(t, waiting.SetReadDeadline(time.Now().Add(time.Minute)))
+	waiting.requireFrame(t, ws.OpText, "aaa")
+	require.Error(t, stalled.handler.waitForEnd())
 }
 
 func TestLargeMessageWaitsForAPermitAndDelaysNoOtherConnection(t *testing.T) {
 	s := startEchoServer(t)
 	large := encodeFrame(ws.OpText, true, strings.Repeat("a", wsconn.LargeMessageBytes+1))
-	holder := s.dialRaw("", large[:100])
-	require.Eventually(t, func() bool {
-		isFree := s.permits.TryAcquire(1)
-		if isFree {
-			s.permits.Release(1)
-		}
-		return !isFree
-	}, time.Minute, time.Millisecond)
+	holder := s.dialStalled(codec.MaxMessageBytes)
 	waiting, abandoned := s.dialRaw("", large), s.dialRaw("", large[:100])
 
 	other, _ := s.dial(websocket.CompressionDisabled)
