@@ -17,7 +17,8 @@ import (
 )
 
 // uplinkAllowance is added to the timeout of each call of a site, for the round trip of the call and that of a confirmation.
-const uplinkAllowance = 1500 * time.Millisecond
+// Together with ownerCallTimeout, it leaves 200 ms beyond two of the slowest.
+const uplinkAllowance = 2*wire.MaxSiteRoundTrip - 300*time.Millisecond
 
 // newSiteClients returns a client of each site that owns one of depots, by name.
 func newSiteClients(store siteStore, depots []*wire.DepotEntry) map[string]rpc.ControllerClient {

@@ -30,8 +30,16 @@ const (
 	busyDuration           = 300 * time.Millisecond
 )
 
-// sitePeriods suit an uplink with round trips of up to a second.
-var sitePeriods = periods{busyConfirmationPeriod, wire.SiteSilenceTimeout, 500 * time.Millisecond, wire.SiteSilenceTimeout, 1200 * time.Millisecond, time.Second}
+const (
+	// maxConfirmationDuration adds the store's own round to the uplink's.
+	maxConfirmationDuration = wire.MaxSiteRoundTrip + 200*time.Millisecond
+	// toleratedClockUncertainty is the part of a reading's uncertainty that the gateway's check of its clock leaves room for (O4).
+	toleratedClockUncertainty = 600 * time.Millisecond
+	// slowUplinkDelay is how long all confirmations must have taken over maxConfirmationDuration before the site is not ready.
+	slowUplinkDelay = 10 * time.Second
+)
+
+var sitePeriods = periods{busyConfirmationPeriod, wire.SiteSilenceTimeout, 500 * time.Millisecond, wire.SiteSilenceTimeout, maxConfirmationDuration, time.Second}
 
 // siteState is what only the controller within a site node has.
 type siteState struct {
@@ -40,6 +48,10 @@ type siteState struct {
 	bootOrigin time.Duration
 	// storeClockOrigin is the store's time, in Unix microseconds, at the controller's start. It is 0 before the first confirmation.
 	storeClockOrigin atomic.Int64
+	// excessUncertainty is the time.Duration by which that origin may be more wrong than toleratedClockUncertainty.
+	excessUncertainty atomic.Int64
+	// slowCount counts the latest confirmations in a row that took over maxConfirmationDuration.
+	slowCount atomic.Int64
 	// latestRuleAt and latestHeartbeatAt are readings of the controller's clock.
 	latestRuleAt, latestHeartbeatAt atomic.Int64
 	// isReleased is set while a stream that was opened during the drain shows neither an epoch nor a delegation of this site.
@@ -144,8 +156,13 @@ func (c *Controller) drainSite() {
 
 // recordStoreClock takes a reading from between startedAt and now, and assumes the middle.
 func (s *siteState) recordStoreClock(reading *wire.ClockReading, startedAt, now time.Duration) {
-	// A stalled uplink delivers a reading whose time is uncertain by more than a gateway's clock may be wrong.
-	if s != nil && reading != nil && now-startedAt <= sitePeriods.confirmationWait {
+	switch {
+	case s == nil || reading == nil:
+	case now-startedAt > maxConfirmationDuration: // Its time is uncertain by more than a gateway's clock may be wrong.
+		s.slowCount.Add(1)
+	default:
+		s.slowCount.Store(0)
+		s.excessUncertainty.Store(int64(max((now-startedAt)/2-toleratedClockUncertainty, 0)))
 		s.storeClockOrigin.Store(reading.UnixMicros - ((startedAt + now) / 2).Microseconds())
 	}
 }
@@ -158,6 +175,18 @@ func (c *Controller) ReadStoreClock() (unixMicros int64) {
 	return 0
 }
 
+// BoundStoreClock is ReadStoreClock for the gateway's check of wallTime. The uncertainty of a slow uplink counts as a further difference.
+func (c *Controller) BoundStoreClock(wallTime time.Time) (unixMicros int64) {
+	unixMicros, excessMicros := c.ReadStoreClock(), time.Duration(c.site.excessUncertainty.Load()).Microseconds()
+	switch {
+	case unixMicros == 0:
+		return 0
+	case unixMicros < wallTime.UnixMicro():
+		return unixMicros - excessMicros
+	}
+	return unixMicros + excessMicros
+}
+
 // SiteStatus describes the controller of a site node.
 type SiteStatus struct {
 	// Summary is nil while the site has no epoch.
@@ -167,12 +196,15 @@ type SiteStatus struct {
 	ConfirmationAge time.Duration
 	// AwaitsOtherSite is set while the depot is delegated to a site on another machine.
 	AwaitsOtherSite bool
+	// HasSlowUplink is set while the store answers, but has done so only after more than wire.MaxSiteRoundTrip.
+	HasSlowUplink bool
 }
 
 // GetSiteStatus is for the result of NewSite.
 func (c *Controller) GetSiteStatus() SiteStatus {
 	status := SiteStatus{ConfirmationAge: c.session.getConfirmationAge()}
 	status.HasReachedStore = status.ConfirmationAge < c.readClock()
+	status.HasSlowUplink = c.site.slowCount.Load() >= int64(slowUplinkDelay/wire.SiteConfirmationPeriod) && status.ConfirmationAge < 2*wire.SiteSilenceTimeout
 	for _, summary := range c.summarizeDepots() {
 		status.Summary = summary
 	}

@@ -6,6 +6,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/veltra-depots/ampgrant/internal/common/node/nodetest"
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/common/pki/pkitest"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
@@ -30,4 +33,24 @@ func TestSiteTakesTheStoresTimeOnlyFromAPromptConfirmation(t *testing.T) {
 
 	site.recordStoreClock(&wire.ClockReading{UnixMicros: 90e6}, 20*time.Second, 24*time.Second)
 	assert.Equal(t, int64(49.5e6), site.storeClockOrigin.Load())
+}
+
+func TestSiteUsesASlowUplinkUpToItsLimit(t *testing.T) {
+	c := NewSite(Config{Node: nodetest.New(t, pkitest.New(t), pki.RoleController, "site-north")}, nil, &wire.Site{DepotId: "north"})
+	confirm := func(roundTrip time.Duration) {
+		now := c.readClock()
+		c.session.confirmedAt = now - roundTrip
+		c.site.recordStoreClock(&wire.ClockReading{UnixMicros: 60e6}, now-roundTrip, now)
+	}
+	for range 30 {
+		confirm(2 * time.Second)
+	}
+	assert.Zero(t, c.BoundStoreClock(time.UnixMicro(60e6)))
+	assert.True(t, c.GetSiteStatus().HasSlowUplink)
+
+	confirm(wire.MaxSiteRoundTrip)
+	assert.False(t, c.GetSiteStatus().HasSlowUplink)
+	// The reading is uncertain by 750 ms, and the gateway's check allows for 600 ms of that.
+	assert.LessOrEqual(t, c.BoundStoreClock(time.UnixMicro(1e12))+150e3, c.ReadStoreClock())
+	assert.LessOrEqual(t, c.ReadStoreClock()+150e3, c.BoundStoreClock(time.UnixMicro(0)))
 }

@@ -2,6 +2,7 @@ package site
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -78,6 +79,6 @@ func (e gatewayEnd) Send(sent *wire.RelayUplink) error {
 func (e gatewayEnd) Recv() (*wire.RelayDownlink, error) {
 	received := &wire.RelayDownlink{}
 	err := e.downlink.receive(received)
-	received.UnixMicros = e.site.controller.ReadStoreClock()
+	received.UnixMicros = e.site.controller.BoundStoreClock(time.Now())
 	return received, err
 }

@@ -70,6 +70,8 @@ func Run(ctx context.Context, config Config) error {
 // checkReadiness passes through an outage, since the site then goes on serving its chargers.
 func (s *site) checkReadiness() error {
 	switch status, depotID := s.controller.GetSiteStatus(), s.node.Credentials.DepotID; {
+	case status.HasSlowUplink:
+		return fmt.Errorf("the round trip to the store exceeds %v, so no rule reads enforced, and OCPP chargers may not be served", wire.MaxSiteRoundTrip)
 	case status.Summary != nil:
 		return s.node.CheckHealth()
 	case !status.HasReachedStore:

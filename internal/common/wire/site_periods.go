@@ -13,6 +13,8 @@ const (
 	SiteHeartbeatInterval = 2 * time.Second
 	// SiteSilenceTimeout is the silence after which either end takes the uplink for broken.
 	SiteSilenceTimeout = 5 * time.Second
+	// MaxSiteRoundTrip is that of the slowest uplink over which a site answers for its rules and learns the store's time.
+	MaxSiteRoundTrip = 1500 * time.Millisecond
 	// MaxSiteClockLead bounds the dates of a site's reports, by which the records of all depots expire. The store defers a later one.
 	MaxSiteClockLead = time.Hour
 )
