@@ -54,3 +54,5 @@ In 500 random orders of up to 8 owners' reports, with repetitions, every session
 
 - The changes of the last 2 s before a crash, as at any takeover.
 - If another owner reports first, the spooled events of what it has reported become a `gap`.
+- A site that has restarted during an outage has no epoch, so it collects nothing until it reaches the store. Its chargers then repeat their last sessions and their registers, and the events between are reported as their net change.
+  Collecting without an epoch would need the depot's topology and bindings on the site's disk, and reports that no epoch orders. No server can recover a session that the firmware itself has forgotten.

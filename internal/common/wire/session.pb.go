@@ -489,8 +489,10 @@ type DepotUpdate struct {
 	Planning *PlanningUpdate `protobuf:"bytes,170,opt,name=planning,proto3" json:"planning,omitempty"`
 	// Only for a site, beside revoked: the delegation that must be closed before the depot gets an owner. A complete update may have it too.
 	OpenDelegation *Delegation `protobuf:"bytes,40,opt,name=open_delegation,json=openDelegation,proto3" json:"open_delegation,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A restore has opened open_delegation, so no site has had its epoch, and its lock_id is that of the backup.
+	IsDelegationAssumed bool `protobuf:"varint,41,opt,name=is_delegation_assumed,json=isDelegationAssumed,proto3" json:"is_delegation_assumed,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *DepotUpdate) Reset() {
@@ -647,6 +649,13 @@ func (x *DepotUpdate) GetOpenDelegation() *Delegation {
 		return x.OpenDelegation
 	}
 	return nil
+}
+
+func (x *DepotUpdate) GetIsDelegationAssumed() bool {
+	if x != nil {
+		return x.IsDelegationAssumed
+	}
+	return false
 }
 
 // Assignment is what a new epoch starts from.
@@ -1475,7 +1484,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\fDeferredPart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12'\n" +
-	"\x0fremaining_bytes\x18\x03 \x01(\x04R\x0eremainingBytes\"\xce\x06\n" +
+	"\x0fremaining_bytes\x18\x03 \x01(\x04R\x0eremainingBytes\"\x82\a\n" +
 	"\vDepotUpdate\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -1497,7 +1506,8 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x11saved_unix_micros\x18_ \x01(\x03R\x0fsavedUnixMicros\x124\n" +
 	"\x05clock\x18n \x01(\v2\x1e.ampgrant.wire.v1.ClockReadingR\x05clock\x12=\n" +
 	"\bplanning\x18\xaa\x01 \x01(\v2 .ampgrant.wire.v1.PlanningUpdateR\bplanning\x12E\n" +
-	"\x0fopen_delegation\x18( \x01(\v2\x1c.ampgrant.wire.v1.DelegationR\x0eopenDelegation\"\xd3\x04\n" +
+	"\x0fopen_delegation\x18( \x01(\v2\x1c.ampgrant.wire.v1.DelegationR\x0eopenDelegation\x122\n" +
+	"\x15is_delegation_assumed\x18) \x01(\bR\x13isDelegationAssumed\"\xd3\x04\n" +
 	"\n" +
 	"Assignment\x12-\n" +
 	"\x05depot\x18\x01 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x05depot\x12=\n" +

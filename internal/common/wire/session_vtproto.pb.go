@@ -181,6 +181,7 @@ func (m *DepotUpdate) CloneVT() *DepotUpdate {
 	r.Clock = m.Clock.CloneVT()
 	r.Planning = m.Planning.CloneVT()
 	r.OpenDelegation = m.OpenDelegation.CloneVT()
+	r.IsDelegationAssumed = m.IsDelegationAssumed
 	if rhs := m.PutRules; rhs != nil {
 		tmpContainer := make([]*Rule, len(rhs))
 		for k, v := range rhs {
@@ -780,6 +781,9 @@ func (this *DepotUpdate) EqualVT(that *DepotUpdate) bool {
 		return false
 	}
 	if !this.OpenDelegation.EqualVT(that.OpenDelegation) {
+		return false
+	}
+	if this.IsDelegationAssumed != that.IsDelegationAssumed {
 		return false
 	}
 	if len(this.Readings) != len(that.Readings) {
@@ -1677,6 +1681,18 @@ func (m *DepotUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xe2
 		}
+	}
+	if m.IsDelegationAssumed {
+		i--
+		if m.IsDelegationAssumed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.OpenDelegation != nil {
 		size, err := m.OpenDelegation.MarshalToSizedBufferVT(dAtA[:i])
@@ -2793,6 +2809,9 @@ func (m *DepotUpdate) SizeVT() (n int) {
 	if m.OpenDelegation != nil {
 		l = m.OpenDelegation.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsDelegationAssumed {
+		n += 3
 	}
 	if len(m.Readings) > 0 {
 		for _, e := range m.Readings {
@@ -4601,6 +4620,26 @@ func (m *DepotUpdate) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDelegationAssumed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDelegationAssumed = bool(v != 0)
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Readings", wireType)

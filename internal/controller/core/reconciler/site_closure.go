@@ -16,12 +16,20 @@ type SiteClosure struct {
 	LockID []byte
 	write  *wire.DepotWrite
 	dueAt  unit.Instant
+	// hasEpoch is set from an assignment until its revocation. restoredEpoch is that of the delegation by which a restore has revoked it, or 0.
+	hasEpoch      bool
+	restoredEpoch uint64
 }
 
 // HandleUpdate takes each update of the session. The reconciler that a revocation ends must never be stepped again.
 func (c *SiteClosure) HandleUpdate(update *wire.DepotUpdate) {
-	c.write = nil
-	if open := update.OpenDelegation; open != nil && (len(open.LockId) == 0 || bytes.Equal(open.LockId, c.LockID)) {
+	open := update.OpenDelegation
+	// The backup may name an earlier machine. Its delegation was closed before this process got one, and only this process could close that.
+	if c.hasEpoch && update.IsDelegationAssumed {
+		c.restoredEpoch = open.GetEpoch()
+	}
+	c.write, c.hasEpoch = nil, !update.Revoked && (c.hasEpoch || update.Assignment != nil)
+	if open != nil && (len(open.LockId) == 0 || bytes.Equal(open.LockId, c.LockID) || open.Epoch == c.restoredEpoch) {
 		c.write, c.dueAt = &wire.DepotWrite{DepotId: update.DepotId, Epoch: open.Epoch, EndsEpoch: true}, unit.DistantPast
 	}
 }

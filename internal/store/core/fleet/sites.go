@@ -54,6 +54,8 @@ func (d *Depot) AllowsSite() bool {
 func (d *Depot) BuildClosureUpdate() *wire.DepotUpdate {
 	update := d.NewUpdate()
 	update.Revoked, update.OpenDelegation = true, d.Delegation
+	// The end of a site's own epoch starts a later one.
+	update.IsDelegationAssumed = d.Owner == nil && d.Delegation != nil && d.Delegation.Epoch == d.Epoch
 	return update
 }
 
