@@ -1,11 +1,13 @@
 package energy
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 // newSessionReading returns the end of a connector's session number. Each lasts 30 minutes, and has 100 Wh more than the one before.
@@ -86,4 +88,17 @@ func TestSiteChangesNoSessionOfAnotherDepot(t *testing.T) {
 
 		assert.Equal(t, expected, f.listSessions(), "hasHadCharger %t", hasHadCharger)
 	}
+}
+
+func TestFirstSessionOfAConnectorOutlastsItsMove(t *testing.T) {
+	f := newFixture(t)
+	report := f.buildReport(70, newSessionReading(1, false))
+	report.Connectors, report.MovedConnectors = nil, report.Connectors
+	f.applyReport(report)
+
+	var failure error
+	if len(f.listSessions()) == 0 {
+		failure = errors.New("the session is missing")
+	}
+	knownbug.ExpectFailure(t, "first-session-of-a-moved-charger", "session is missing", failure)
 }

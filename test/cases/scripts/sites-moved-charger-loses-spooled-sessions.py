@@ -1,0 +1,66 @@
+"""The sessions in a site node's spool must reach the store, also if their charger has been moved to another depot meanwhile.
+
+Four sessions end at an offline site. The site fails and is attested as off. An admin moves the charger to another depot, and the repaired site returns.
+With --control, the move follows its return.
+"""
+
+import asyncio
+
+from record_cluster import IS_CONTROL, run_scenario, wait_until
+from record_devices import NativeCharger
+
+OFFLINE_SESSION_COUNT, STORES = 4, "127.1.0.0/24"
+
+
+async def run_sessions(charger, count):
+    for _ in range(count):
+        charger.plug_vehicle()
+        await wait_until(lambda: charger.plugs[0].draw_amps, 60, "the vehicle charges")
+        await asyncio.sleep(2.5)
+        charger.unplug_vehicle()
+        await asyncio.sleep(0.5)
+
+
+async def wait_for_site(cluster):
+    async def is_owner():
+        return any(depot.get("owner") == "site-north" for depot in (await cluster.call_api("GET", "/v1/depots"))["depots"])
+
+    await wait_until(is_owner, 60, "the site owns the depot", 0.3)
+
+
+async def run_test(cluster):
+    site = cluster.find_node("site-north")
+    depot = {"id": "north", "site_node": True, "offline_percent": 100, "circuits": [{"id": "main", "rating_amps": 100}],
+             "chargers": [{"id": charger_id, "circuit": "main", "max_amps": 32} for charger_id in ("c1", "c2")]}
+    south = {"id": "south", "circuits": depot["circuits"], "chargers": [{"id": "c3", "circuit": "main", "max_amps": 32}]}
+    await cluster.call_api("PATCH", "/v1/topology?allow_loosening=true", {"depots": [depot, south]})
+    await wait_for_site(cluster)
+    cluster.issue_certificates(["c1"])
+    charger = NativeCharger(cluster, "c1", nodes=[site, cluster.get_nodes("gateway")[0]], requests_standby=False)
+    await run_sessions(charger, 1)
+    await asyncio.sleep(4)
+    chain = await cluster.drop_packets([(site.host, STORES), (STORES, site.host)])
+    await asyncio.sleep(6)
+    await run_sessions(charger, OFFLINE_SESSION_COUNT)
+    await asyncio.sleep(6)
+    await cluster.stop_node(site)
+    await cluster.call_api("POST", "/v1/depots/north/close-site")
+    await asyncio.sleep(5)
+    edit = {"depots": [{**depot, "chargers": depot["chargers"][1:]}, {**south, "chargers": [*south["chargers"], depot["chargers"][0]]}], "confirm_rewired": ["c1"]}
+    if not IS_CONTROL:
+        await cluster.call_api("PATCH", "/v1/topology?allow_loosening=true", edit)
+    await asyncio.sleep(5)
+    await cluster.restore_packets(chain)
+    cluster.start_node(site)
+    await wait_for_site(cluster)
+    await asyncio.sleep(10)
+    if IS_CONTROL:
+        await cluster.call_api("PATCH", "/v1/topology?allow_loosening=true", edit)
+    await asyncio.sleep(5)
+    expected = [entry["energy_wh"] for entry in cluster.record if entry["kind"] == "stay"]
+    actual = [session["energy_wh"] for session in sorted(await cluster.list_sessions(), key=lambda session: session["start"])]
+    print("the depot's energy:", (await cluster.call_api("GET", "/v1/depots/north/energy"))["summary"]["energy_wh"], "Wh, delivered:", sum(expected), "Wh")
+    return actual == expected, f"expected {len(expected)} sessions with {expected} Wh, actual {len(actual)} with {actual} Wh"
+
+
+run_scenario(run_test, site_depot_ids=["north"])
