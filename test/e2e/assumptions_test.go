@@ -50,7 +50,7 @@ func TestNoWriteErasesABaseLoadOrAcceptsALineVoltageUnlessConfirmed(t *testing.T
 	assert.Regexp(t, reasons+".*--allow-loosening", c.runRefusedCLI("topology apply --dry-run -f", writeTopology(t, bare)))
 	for sheet, expected := range map[string]string{
 		header + ",max_base_load_amps\nnorth,main,46,a,32,": "from 30 to 0",
-		header + "\nnorth,trafo,46,a,32":                    "no other takes over its base load",
+		header + "\nnorth,trafo,46,a,32":                    "from 30 to 0 (it takes the place of circuit main",
 		header + ",voltage\nnorth,main,46,a,32,400":         "between phases",
 	} {
 		statusCode, body := c.putSheet(sheet)
