@@ -132,7 +132,7 @@ Independent tests, each run by a model after 97ad424f, left these without a scri
 |---|---|
 | A header of 24,000 bytes is accepted | [Fixed](bugs/header-exceeds-limit.md) |
 | The repeat of a keyed `PUT /v1/topology` of fbd6c88 gets 409 after the upgrade | By the code, that release hashed the difference from the topology of that time, which is gone, and not the body. The repeat changes nothing, and the changelog says so. No fix was tried, and it has no test. |
-| A new operator total was exceeded by 3 A for 4 s beside a slow charger | Seen, and not reproduced by itself |
+| A new operator total was exceeded by 3 A for 4 s beside a slow charger | [Reproduced in the simulation, and mostly fixed](bugs/new-total-gives-held-spare-current.md) |
 | Before a restore's confirmation, three limits and a fallback fell and rose again within 0.2 s | [Fixed](bugs/unconfirmed-step-is-undone.md) |
 | Scheduled totals lose `secured` without a node's fault | The same |
 | Idle OCPP chargers kept a safety cap `blocked` for 11 s after a confirmation | The same |
@@ -159,7 +159,7 @@ Independent tests after 4aef58f, each run by a model, left these without a scrip
 
 | Lead | State |
 |---|---|
-| With slow disks at all stores, a new safety cap's history read `enforced` from its start, when the load was 363 A above it | Seen once in a recorded load at 0e095de. It resembles the known fault of a slow commit beside another cut. |
+| With slow disks at all stores, a new safety cap's history read `enforced` from its start, when the load was 363 A above it | Seen once in a recorded load at 0e095de. It resembles the fault of a slow commit beside another cut, which [the later design of evidence](evidence.md) has fixed. The sequence "cut during a slow commit" checks that. The load itself was not run again. |
 | A scheduled total over `leased` chargers reads unsecured while depots with base loads are added | Seen in 16 to 19 of about 300 answers |
 | A gap of 8 s in an upgrade, 22 s before a scheduled cap, expired 439 leases | Seen once, probably at OCPP chargers with `lease_seconds: 30` |
 | The restore of a version 1 or 2 backup beside cut-off chargers pauses vehicles under a cap that had held | Seen. A version 3 backup does not. |

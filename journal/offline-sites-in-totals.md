@@ -44,6 +44,15 @@ let the total read `enforced` before the site has told of a charger that ignored
 - The assignment never carried `site_node`, so no owner knew it. A site reported only its configured fallbacks for a scheduled total. It also gave up the current that its plan deferred, and planned with the margins of a depot without a site, both against the manual.
 - The bound on a site's report (D12) counted an uncontrolled OCPP charger at `max_amps`, and the site at `hardware_max_amps`. A truthful report could so be clamped, and its total never read `enforced`.
 
+## The pauses of ranked vehicles
+
+Under a total, the oracle also excused each pause of a ranked vehicle without a fallback or floor. It now keeps each depot's past budgets, and requires that one of them leaves that vehicle no room in the plan's order.
+3,000 schedules of `TestPlanTotalSchedules` pass that.
+
+## Before version 6
+
+The simulation was built at version 5, and each of its entries was applied to the same snapshot by the code of v0.5.0 too. All 125,544 gave the same snapshot, among them 610 contacts of sites and 424 withdrawals of reports.
+
 ## What remains
 
 A budget that is raised in the 5 s before an outage is recorded stays with the site, since nothing tells a lost update from a lost report.

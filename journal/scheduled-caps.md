@@ -38,6 +38,8 @@ An `acknowledged` OCPP charger that is cut off, and whose clock stands still, mi
 | Send it the step's current as its limit, as soon as the cap is known | Failed. The two directed sequences went from 31 and 29 exceeded caps in 200 to 0 in 2,000. But 7 of 400 random OCPP schedules then left a limit too low, and a daily cap of 0 A, which is always less than a day away, would never let it charge. |
 | **While it is silent, plan the neighbours' steps around its present limit** | Chosen. With a cap that has room for that limit, 135 exceeded caps in 1,000 schedules became 0. |
 
+The other depots under a total did not make room in that way, because the owner's report on a scheduled budget counted the step. It [no longer does](bugs/total-relies-on-untrusted-step.md).
+
 What remains is a cap below that limit, or a charger that goes silent too late for its neighbours' steps. Take an execution in which it stays connected, and one in which it is cut off just after its last grant.
 They are the same until that grant. P4 requires the full limit in the first, and nothing reaches the charger in the second. So only its clock can help, and the row stays a known fault.
 

@@ -9,6 +9,9 @@ var clockMutations = []directedMutation{
 	{selectSequence("untrusted clock beside neighbours"), mutation{"S14 neighbours rely on the step of a silent charger with an untrusted clock", []edit{
 		{"internal/controller/core/reconciler/schedule.go", "h.IsNear && r.authority.GetCharger(index).KeepsLimit()", "false"},
 	}}},
+	{[]string{"-run", "^TestOtherDepotMakesRoomForAnUntrustedClock$"}, mutation{"S14 other depots rely on the step of a silent charger with an untrusted clock", []edit{
+		{budgetReportFile, "horizon.IsNear && r.raiseToUntrustedLimits(model.Fixed)", "false"},
+	}}},
 	{selectSequence("scheduled cap across a jump and restarts"), mutation{"S18 store adds no jump to the stored steps", []edit{
 		{stateClockFile, "s.delaySteps(jumpMicros)", ""},
 	}}},

@@ -86,6 +86,9 @@ type oracle struct {
 	historySample                       historySample
 	offlineVersions                     []offlineVersion
 	violation                           *Violation
+	// budgetAmps has each depot's budgets, up to the commit of budgetCommitCount.
+	budgetAmps        [maxDepotCount]timeline[[]int32]
+	budgetCommitCount int
 }
 
 // observation is the oracle's knowledge of one device.
@@ -246,6 +249,9 @@ func (o *oracle) checkSafety() {
 		o.checkQuirkDraw()
 	}
 	o.followSchedules()
+	if o.HasTotals && o.options.HasDepartures {
+		o.observeBudgets()
+	}
 	for _, d := range o.devices {
 		o.updateExposure(d)
 		o.recordState(d, d.commandAmps, d.getFallbackAmps(), true)

@@ -168,7 +168,7 @@ func (w *world) getPresentOrder() (present order) {
 }
 
 // mayPauseInOrder reports whether any recent plan that ranks the paused device leaves it no room.
-func (p *pauseInputs) mayPauseInOrder(allowed limits, choices [][]load, pausedIndex int, isUnderTotal bool) bool {
+func (p *pauseInputs) mayPauseInOrder(allowed limits, baseLoad *circuitAmps, choices [][]load, pausedIndex int) bool {
 	slotIndex := p.paused.slot.index
 	// Reserved standby current goes before the ranks, so idle chargers count too.
 	if len(p.ownersWithPlans) > 0 && !slices.Contains(allowed.reservesStandby[:], true) {
@@ -182,13 +182,11 @@ func (p *pauseInputs) mayPauseInOrder(allowed limits, choices [][]load, pausedIn
 			if allowed.order = entry.value; allowed.order[slotIndex].rank == 0 {
 				continue
 			}
-			// The oracle has no past budgets. Under any that is below the demand, the first vehicles may take all.
-			if c := allowed.chargers[slotIndex]; isUnderTotal && c.getProtectedFallback() == 0 && c.floorAmps == 0 {
-				return true
-			}
-			for loads := range listCombinations(choices) {
-				if admitVehicles(&allowed, loads).targets[pausedIndex] == 0 {
-					return true
+			for _, budgeted := range p.listBudgetedLimits(allowed, baseLoad) {
+				for loads := range listCombinations(choices) {
+					if admitVehicles(&budgeted, loads).targets[pausedIndex] == 0 {
+						return true
+					}
 				}
 			}
 		}

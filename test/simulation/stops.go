@@ -254,8 +254,7 @@ func (p *pauseInputs) lacksRoom() bool {
 					return true
 				}
 			}
-			isUnderTotal := slices.ContainsFunc(activeRules, func(rule *wire.Rule) bool { return installed.isUnderTotal(depotIndex, rule) })
-			if p.mayPauseInOrder(allowed, choices, pausedIndex, isUnderTotal) {
+			if p.mayPauseInOrder(allowed, baseLoad, choices, pausedIndex) {
 				return true
 			}
 		}

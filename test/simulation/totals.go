@@ -230,6 +230,46 @@ func (p *pauseInputs) mayExhaustTotal(installed *wiring, activeRules []*wire.Rul
 	})
 }
 
+// observeBudgets runs after every event of a schedule with plans and totals.
+func (o *oracle) observeBudgets() {
+	if o.budgetCommitCount == o.store.commitCount {
+		return
+	}
+	o.budgetCommitCount = o.store.commitCount
+	var latest [maxDepotCount][]int32
+	for _, t := range o.totals {
+		for _, budget := range o.store.readTotal(t.rule.Id).GetBudgets() {
+			if index := slices.IndexFunc(o.site.ids[:], func(ids depotIDSet) bool { return ids.depot == budget.DepotId }); index >= 0 {
+				latest[index] = append(latest[index], budget.Amps)
+			}
+		}
+	}
+	for index, amounts := range latest {
+		if history := o.budgetAmps[index]; len(history) == 0 || !slices.Equal(history[len(history)-1].value, amounts) {
+			o.budgetAmps[index] = append(history, timelineEntry[[]int32]{o.now, amounts})
+		}
+	}
+}
+
+// listBudgetedLimits returns allowed, and a copy for each recent budget of the paused device's depot that leaves a ranked vehicle without
+// protection less. How the budgets divide a total is the store's choice, and a plan may give all of one to its first vehicles.
+func (p *pauseInputs) listBudgetedLimits(allowed limits, baseLoad *circuitAmps) []limits {
+	choices, depotIndex := []limits{allowed}, p.paused.slot.placement.depotIndex
+	if c := allowed.chargers[p.paused.slot.index]; c.getProtectedFallback() > 0 || c.floorAmps > 0 {
+		return choices
+	}
+	for _, entry := range p.budgetAmps[depotIndex].listSince(p.start) {
+		for _, amps := range entry.value {
+			budgeted := allowed
+			for phase, headroomAmps := range allowed.headroom[depotIndex][0] {
+				budgeted.headroom[depotIndex][0][phase] = min(headroomAmps, amps-baseLoad[depotIndex][0][phase])
+			}
+			choices = appendDistinct(choices, budgeted)
+		}
+	}
+	return choices
+}
+
 // listBudgets returns the active budgets as caps. How they divide a total is the
 // store's choice, which findTotalMismatch checks.
 func (w *world) listBudgets() (caps []*wire.Rule) {

@@ -8,6 +8,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocation"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
@@ -138,10 +139,10 @@ func (t *totals) listUnsavedExcesses() (totalIDs []string) {
 // measureUsage returns nil if the store must keep the previous report, as for a scheduled budget that the horizons do not reflect yet.
 func (r *Reconciler) measureUsage(budgetID string, model allocation.DemandModel) *wire.BudgetUsage {
 	root, p := r.layout.Root, report.PresentPeriod
-	budget := r.policy.GetRule(budgetID)
+	budget, hasUntrustedSteps := r.policy.GetRule(budgetID), false
 	if budget == nil {
 		budget = r.schedule.rules.GetRule(budgetID)
-		startsAt, _, isPlanned := r.getDepot().FindHorizon(budget, r.schedule.listHorizons(), r.schedule.calendar, r.clock.GetPassedTime())
+		startsAt, horizon, isPlanned := r.getDepot().FindHorizon(budget, r.schedule.listHorizons(), r.schedule.calendar, r.clock.GetPassedTime())
 		switch {
 		case startsAt == 0:
 			return &wire.BudgetUsage{Version: budget.Version, HeldAmps: *budget.MaxAmps, HeldFromUnixMicros: rules.Never}
@@ -150,6 +151,7 @@ func (r *Reconciler) measureUsage(budgetID string, model allocation.DemandModel)
 		}
 		p.From = startsAt
 		model.Fixed = r.listSilentAmps(func(a *ledger.Account) unit.Amps { return a.GetDelayedExposureAt(ledger.Breakpoint{Nominal: startsAt}) })
+		hasUntrustedSteps = horizon != nil && horizon.IsNear && r.raiseToUntrustedLimits(model.Fixed)
 	}
 	usage := &wire.BudgetUsage{
 		Version: budget.Version, HeldFromUnixMicros: int64(p.From), FixedAmps: int32(model.SumFixed(r.policy.WorstBaseLoad)),
@@ -165,6 +167,9 @@ func (r *Reconciler) measureUsage(budgetID string, model allocation.DemandModel)
 			usage.HeldAmps, usage.IsEstimate = amps, true
 		}
 	}
+	if hasUntrustedSteps && usage.FixedAmps > usage.HeldAmps {
+		usage.HeldAmps, usage.IsEstimate = usage.FixedAmps, true
+	}
 	if !r.fitsOnlyBySteps(budget) {
 		return usage
 	}
@@ -175,6 +180,17 @@ func (r *Reconciler) measureUsage(budgetID string, model allocation.DemandModel)
 		usage.HeldAmps = max(usage.HeldAmps, int32(r.ledger.GetReserved(counter)+r.ledger.GetBaseLoad(counter)))
 	}
 	return usage
+}
+
+// raiseToUntrustedLimits counts each silent charger whose clock is not trusted without its steps, as its neighbours' steps do (S14).
+// The other depots then make room before the start. It reports whether it has raised any value of fixed.
+func (r *Reconciler) raiseToUntrustedLimits(fixed []unit.Amps) (hasRaised bool) {
+	for index, amps := range fixed {
+		if limitAmps := r.ledger.GetAccount(index).GetExposure(); amps != allocator.NotFixed && limitAmps > amps && r.authority.GetCharger(index).KeepsLimit() {
+			fixed[index], hasRaised = limitAmps, true
+		}
+	}
+	return hasRaised
 }
 
 // getPossibleLoad returns an upper bound of the present load on a root counter that getHighestLoad may lack, or 0.

@@ -49,6 +49,11 @@ func (d *Depot) SetEarlierSiteBounds(bounds *wire.SiteBounds) {
 	}
 }
 
+// HasSiteCeilings reports whether the record is delegated, or its charger has not answered since a closure or a restore.
+func (r *Record) HasSiteCeilings() bool {
+	return r.IsDelegated || r.IsEstimate && r.hasUnknownSteps
+}
+
 // SumUnlimitedAmps returns the most that the chargers draw which a site does not keep within its bounds, once the records in written are stored.
 func (d *Depot) SumUnlimitedAmps(written []*wire.ChargerRecord) int32 {
 	updated := Depot{Loads: d.Loads, Records: d.Records, IsRecordsShared: true}
@@ -59,7 +64,7 @@ func (d *Depot) SumUnlimitedAmps(written []*wire.ChargerRecord) int32 {
 		switch {
 		case r.IsOverdrawing || slot.isUncontrolled || slot.isOCPP && !r.IsConfigured && !r.IsDrained():
 			return int32(slot.highestAmps)
-		case !r.IsDelegated:
+		case !r.HasSiteCeilings():
 			return min(max(r.LimitCeilingAmps, r.FallbackCeilingAmps), int32(slot.highestAmps))
 		}
 		return 0

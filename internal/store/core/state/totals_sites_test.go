@@ -228,3 +228,29 @@ func TestOwnerLearnsThatItsDepotHasASite(t *testing.T) {
 	h.putSiteDepot("", "n1", "n2")
 	assert.True(t, h.getDepot("north").assignment.Depot.HasSite)
 }
+
+// The chargers never answer, so the site's successor counts each at its max_amps.
+func TestClosedSiteHoldsNoMoreThanItsRating(t *testing.T) {
+	for _, isTotalNew := range []bool{false, true} {
+		h := newSiteTotalHarness(t)
+		if !isTotalNew {
+			h.divideEqually(newTotal(120))
+		}
+		h.requireSaved(newCloseSiteWrite("north"))
+		h.requireSaved(newRuleWrite("utility", "feeder", newTotal(120)))
+		reportCeilings := func() {
+			h.reportDemand("north", &wire.DepotDemand{FixedAmps: new(int32(128))}, &wire.BudgetUsage{Version: h.getBudget("north").Version, HeldAmps: 128, FixedAmps: 128, IsEstimate: true})
+		}
+		for range 3 {
+			reportCeilings()
+			h.settleSouth(100)
+		}
+		assert.EqualValues(t, 20, *h.getBudget("south").MaxAmps)
+		h.settleSouth(0)
+		for range 3 {
+			reportCeilings()
+		}
+		assert.EqualValues(t, 20, h.settleSouth(100), "after south has had spare current")
+		assert.False(t, h.readTotal().IsEnforced)
+	}
+}

@@ -83,6 +83,20 @@ func TestBudgetRisesOnlyAfterAnotherIsEnforced(t *testing.T) {
 	require.True(t, h.readTotal().IsEnforced)
 }
 
+// Neither depot has a vehicle, but a slow charger in south may still draw the whole total.
+func TestNewTotalGivesNoSpareCurrentThatAnotherDepotMayHold(t *testing.T) {
+	h := newFleetHarness(t)
+	for depotID, chargerID := range map[string]string{"north": "n1", "south": "s1"} {
+		depot := h.getDepot(depotID)
+		record := &wire.ChargerRecord{Index: depot.getRecord(chargerID).Index, Responsive: true, LimitCeilingAmps: 32}
+		h.applyEntry(&wire.Entry{DepotWrites: []*wire.DepotWrite{{DepotId: depotID, Epoch: depot.epoch, LayoutRevision: depot.getLayoutRevision(), Number: 1, Records: []*wire.ChargerRecord{record}}}})
+	}
+	h.requireSaved(newRuleWrite("utility", "feeder", newTotal(32)))
+	h.requireBudgets(0, 0)
+	h.settleBudgets(0, 0)
+	require.Positive(t, *h.getBudget("north").MaxAmps)
+}
+
 func TestRemainderAboveTheMinimumsDoesNotDependOnEarlierBudgets(t *testing.T) {
 	for _, earlierAmps := range [][2]int32{{64, 0}, {0, 64}} {
 		h := newFleetHarness(t)

@@ -74,6 +74,11 @@ func (v *Divider) newDepotEstimate(d *fleet.Depot) *depotEstimate {
 		getSilentFallbackAmps: sync.OnceValue(func() int32 { return d.SumRecords(v.getSilentFallbackAmps) }),
 		getDemand:             sync.OnceValue(func() *wire.DepotDemand { return v.estimateDemand(d) }),
 	}
+	if d.Summary != nil && v.countsSiteCeilings(d) {
+		estimate.getCeilingAmps = sync.OnceValue(func() int32 {
+			return min(d.SumRecords(getCeilingAmps), d.GetSiteBounds().GetRatedAmps()+d.SumUnlimitedAmps(nil))
+		})
+	}
 	if !v.Fleet.IsReplaying(migrate.SecondDivision) {
 		estimate.getWorstCaseBaseLoad = sync.OnceValue(d.ComputeWorstCaseBaseLoad)
 		estimate.getLowestAmps = sync.OnceValue(func() int32 { return d.SumRecords(getLowestAmps) })

@@ -116,6 +116,10 @@ func (v *Divider) planBudgetsBy(list []*Total, newEstimate func(*fleet.Depot) *d
 			continue
 		}
 		entry.setGoal(spare.GetHeadroom(entry.weights) / int32(len(entry.Total.Budgets)))
+		// A clamped report has all that the depot holds as its fixed current, so each division would add more spare current to it.
+		if entry.Budget.IsUnproven && !v.Fleet.IsReplaying(migrate.ReachableOfflineSites) {
+			entry.GoalAmps = min(entry.GoalAmps, max(entry.claim.ShareAmps, entry.Budget.Amps))
+		}
 	}
 	return plan
 }
@@ -185,6 +189,8 @@ func (v *Divider) divideTotals() {
 	revision := *v.Revision + 1
 	for index, entry := range plan.Entries {
 		budget := entry.Budget
+		// A joining depot needs its share to keep its vehicles. More would let an arrival exceed a total that a slow charger elsewhere still fills.
+		entry.isJoining = entry.isJoining && (budget.IsScheduled || v.Fleet.IsReplaying(migrate.SpareCurrentForJoiningDepots))
 		entry.raiseBudget(free, entry.GoalAmps)
 		fitsMinimums, availableAmps := entry.describeMinimums()
 		isExceeded := free.GetHeadroom(entry.weights) < 0

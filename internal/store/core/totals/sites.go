@@ -8,11 +8,11 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
-// BoundSiteReport returns the budget report of write, which may be nil. Each current in a site's is limited
-// to what the store's own data makes possible, or to what the depot holds already (D12).
+// BoundSiteReport returns the budget report of write, which may be nil. Each current in that of a site, or of a successor that counts
+// the site's ceilings, is limited to what the store's own data makes possible, or to what the depot holds already (D12).
 func (v *Divider) BoundSiteReport(d *fleet.Depot, write *wire.DepotWrite) *wire.BudgetReport {
 	report := write.BudgetReport
-	if report == nil || !d.Owner.IsSite() || d.Summary == nil {
+	if report == nil || d.Summary == nil || !d.Owner.IsSite() && !v.countsSiteCeilings(d) {
 		return report
 	}
 	report = report.CloneVT()
@@ -42,6 +42,13 @@ func (v *Divider) BoundSiteReport(d *fleet.Depot, write *wire.DepotWrite) *wire.
 			&demand.LowestBudgetAmps, demand.FixedAmps, &demand.LaggingMinimumAmps, &demand.FloorAmps, &demand.EstimatedAmps)
 	}
 	return report
+}
+
+// countsSiteCeilings reports whether a charger counts at the max_amps that a site has stored. For an
+// unreachable OCPP charger no closure ends that (O10), although the site has kept the sum of its limits within the rating.
+func (v *Divider) countsSiteCeilings(d *fleet.Depot) bool {
+	return d.AllowsSite() && !v.Fleet.IsReplaying(migrate.ReachableOfflineSites) && !v.Host.IsDepotUnconfirmed(d.ID) &&
+		slices.ContainsFunc(d.Records, func(r fleet.Record) bool { return r.HasSiteCeilings() })
 }
 
 // RenewSiteBudgets follows an edit of a delegated depot's time zone. A site that has not heard of it ends each daily budget by the old one (D9).
