@@ -23,10 +23,9 @@ func (t *leaderTerm) buildSiteContactEntry(sites *siteTable, now time.Time) *wir
 		contact := &wire.SiteContact{DepotId: depot.ID, Epoch: depot.Delegation.Epoch}
 		switch isSilent, hasOutage := silence >= wire.SiteSilenceTimeout, depot.Delegation.Outage != nil; {
 		case isSilent && !hasOutage:
-			contact.Outage = &wire.SiteOutage{SinceUnixMicros: t.proposer.readClock().Add(-silence).UnixMicro()}
-			// The fallbacks exceed the limit if the site could not lower them.
-			if offline := sites.findReport(depot).GetSummary().GetOffline(); offline != nil && offline.LimitAmps != nil {
-				contact.Outage.MaxAmps = offline.MaxAmps
+			contact.Outage = &wire.SiteOutage{
+				SinceUnixMicros: t.proposer.readClock().Add(-silence).UnixMicro(),
+				MaxAmps:         sites.findReport(depot).GetSummary().GetOffline().GetLimitAmps(),
 			}
 		case isSilent || !hasOutage || !isHeard:
 			continue

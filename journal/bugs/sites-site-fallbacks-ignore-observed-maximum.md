@@ -6,7 +6,9 @@ Case: `sites-site-fallbacks-ignore-observed-maximum`. Found by the independent t
 
 **Cause.** A site granted the configured fallbacks, which the topology fits only beside the stated maximum. Nothing lowered them, and the simulation excused exactly that.
 
-**Fix.** Every 2 s a site fits its fallbacks with the divider of the central owners, beside the worst-case base load and the chargers that it cannot lower. `outage.max_amps` is the sum of the fallbacks if that is above the limit.
+**Fix.** Every 2 s a site fits its fallbacks with the divider of the central owners, beside the worst-case base load and the chargers that it cannot lower.
+
+**Tried and reverted.** `outage.max_amps` took the sum of the fallbacks in the site's last report, if that was above the limit. That report is up to 2 s old. In 6 of 8 runs it still had two OCPP chargers at their maximums from before their setups, and the figure then stayed for the whole outage. So it is the offline limit, which a charger that the site cannot lower can exceed.
 
 **What else was considered.** Fallbacks that follow the vehicles, as at a central owner, would need a delegated fallback ceiling of `max_amps` for every charger. Each closure would then stop more vehicles.
 
