@@ -38,3 +38,29 @@ A vehicle without a usable sample is part of the base load, so each ampere that 
 oscillate. Half a step reaches the fixed point in one window.
 
 The sample of the most loaded phase must not be subtracted from all three. With a single-phase vehicle, a base load of 30 A then counted as 6 A in the simulation.
+
+## Readings and samples of different times
+
+The window took the highest of many readings to remove the error of any one. That failed for a slow meter, whose window has two, and for a sample older than the window.
+The simulation had neither. `TestGridMeterSchedules` holds the base load constant and varies the meter's period, delay and unit, the voltage, the sample intervals, tapers, plug events and takeovers.
+Before the change, 10 of its first 200 schedules had an estimate below the load or above its maximum.
+
+| What a fall subtracts | Verdict |
+|---|---|
+| The lowest sum of the draws in the last 6 s | Rejected on paper. A vehicle that has tapered shows that only later, and an arrival hides a neighbour's taper in the sum. |
+| The sum less all falls of single chargers since | Rejected on paper. It needs no state for each charger, but adds up the noise of every sample. |
+| **For the window's first reading, each charger's lowest sample from 6 s before it until one sample lag after it** | Chosen. A sample that is older than the lag counts as 0, so each charger has one on either side. |
+
+The owner records the exposure of each circuit with a base load in every scan, and each charger's draw only while a grid meter reports. The ledger's own peaks last only 1 s.
+Without 6 s of exposures, the rating stands in for them, which delays a cut for a load above the maximum but latches no false one.
+
+A reading far below the samples is either a taper or a failed meter, and only the next sample tells which. Native chargers send that within 5 s, and only they use freed current by default, so they still refute a reading at once.
+OCPP samples do so after a window.
+
+What remains:
+
+- A dip between two samples that coincides with every reading of a window is invisible in the data.
+- A load above the stated maximum follows the present samples downwards. Holding it for a window would let one wrong reading become the observed maximum.
+- In watts, the test for an overload uses the nominal voltage. At 90% each increase would pass for an overload until its samples arrive, and be undone. An overload within that margin that unused limits hide waits for the window.
+
+The cost is time. The first window begins 6 s after the first reading, or a period later with a slow meter. A reading just after an increase proves less, so the unit test's fall from 300 A to 10 A frees its last 50 A after 75 s instead of 45 s.

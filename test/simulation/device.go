@@ -19,6 +19,7 @@ const (
 
 // device is a physical charger with its vehicle. Several may claim one id.
 type device struct {
+	gridSampling
 	*world
 	slot   *slot
 	key    string
@@ -270,7 +271,8 @@ func (d *device) sendStatus(status *chargerpb.Status) {
 	if d.omitsStepList {
 		status.ListsSteps, status.Steps = false, nil
 	}
-	if status.SupportsSteps = !d.lacksSteps; d.HasOverdraw {
+	if status.SupportsSteps = !d.lacksSteps; d.HasOverdraw && d.now >= d.nextSampleAt {
+		d.nextSampleAt = d.now + d.sampleInterval
 		status.MeasuredAmps = new(d.measureCurrent())
 		d.addPower(d, status)
 	}

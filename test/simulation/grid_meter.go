@@ -19,6 +19,9 @@ const (
 type gridMeter struct {
 	*circuitMeter
 	baseLoad phaseAmps
+	gridErrors
+	// checkEstimate, unless it is nil, follows each estimate.
+	checkEstimate func()
 }
 
 // listDrawnPhases lets the vehicles at every third device use only the first phase of their charger.
@@ -29,13 +32,16 @@ func (w *world) listDrawnPhases(d *device) (phases []int) {
 	if slices.Index(w.devices, d)%3 == 0 {
 		return phases[:min(len(phases), 1)]
 	}
+	if d.usesTwoPhases {
+		return phases[:min(len(phases), 2)]
+	}
 	return phases
 }
 
 // addPower lets three of four devices report their power.
 func (w *world) addPower(d *device, status *chargerpb.Status) {
 	if w.gridMeter != nil && slices.Index(w.devices, d)%4 != 2 {
-		watts := d.measureCurrent() * int32(len(w.listDrawnPhases(d))) * gridVoltage
+		watts := d.measureCurrent() * int32(len(w.listDrawnPhases(d))) * (gridVoltage + w.gridMeter.voltageOffset)
 		status.Connectors = []*chargerpb.Connector{{Id: 1, PowerWatts: &watts}}
 	}
 }
@@ -57,15 +63,17 @@ func (w *world) estimateBaseLoad(m *circuitMeter, reading *wire.Reading) (isAcce
 	if w.gridMeter == nil || w.gridMeter.circuitMeter != m {
 		return true
 	}
-	amps := w.measureGrid()
-	reading.Amps, reading.IncludesChargers = amps[:], true
+	w.fillDelayedReading(reading)
 	for _, c := range w.controllers {
 		if depot := c.findDepot(reading.DepotId); depot != nil && !depot.hasEnded {
 			reading.Estimate = depot.reconciler.EstimateBaseLoad(c.readClock(), &wire.EstimateBaseLoadRequest{Reading: reading})
 		}
 	}
-	w.logf(label("meter"), "measures %v A with the chargers, and their owner estimates %v", amps, reading.Estimate)
-	return copy(m.amps[:], reading.Estimate.GetAmps()) > 0
+	w.logf(label("meter"), "measures %v A or %v W with the chargers, and their owner estimates %v", reading.Amps, reading.Watts, reading.Estimate)
+	if isAccepted = copy(m.amps[:], reading.Estimate.GetAmps()) > 0; isAccepted && w.gridMeter.checkEstimate != nil {
+		w.gridMeter.checkEstimate()
+	}
+	return isAccepted
 }
 
 // runGridMeter changes the base load and the vehicles beside a meter that includes the chargers (S17).

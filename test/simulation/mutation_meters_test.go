@@ -42,9 +42,9 @@ var meterMutations = []mutation{
 	}},
 }
 
-var selectGridMeter = []string{"-run", "^TestSequences$/^meter_that_includes_the_chargers$"}
-
 var (
+	selectGridMeter            = []string{"-run", "^TestSequences$/^meter_that_includes_the_chargers$"}
+	selectSteadyGridMeter      = []string{"-run", "^TestGridMeterSchedules$"}
 	selectLeaseOverload        = []string{"-run", "^TestLeaseOverloadSchedules$"}
 	selectLeaseOverloadOffline = []string{"-run", "^TestLeaseOverloadOfflineSchedules$"}
 )
@@ -75,9 +75,21 @@ var gridMeterMutations = []directedMutation{
 		{gridFile, "+drawAmps <= circuit.CapAmps:", "+drawAmps <= unit.Unlimited:"},
 	}}},
 	{selectGridMeter, mutation{"S17 unused limits hide the base load at a grid meter", []edit{
-		{gridFile, "max(amps-fallAmps, min(e.lowest[phase], circuit.MaxBaseLoad[phase]))", "amps - fallAmps"},
+		{gridFile, "max(amps-fallAmps, min(w.lowest[phase], circuit.MaxBaseLoad[phase]))", "amps - fallAmps"},
 	}}},
 	{selectGridMeter, mutation{"S17 sample of one phase is subtracted from all at a grid meter", []edit{
-		{"internal/controller/core/reconciler/grid_meter.go", "max(sumAmps-(phaseCount-1)*highestAmps, 0)", "min(sumAmps, highestAmps)"},
+		{"internal/controller/core/reconciler/grid_meter.go", "int64(bits.OnesCount32(phaseMask)-1) * int64(highestAmps)", "int64(bits.OnesCount32(0))"},
+	}}},
+	{selectSteadyGridMeter, mutation{"S17 samples of other times are subtracted at a grid meter", []edit{
+		{gridFile, "max(w.highest[phase], provenBounds[phase])", "max(w.highest[phase], 0*provenBounds[phase])"},
+	}}},
+	{selectSteadyGridMeter, mutation{"S17 old sample is subtracted at a grid meter", []edit{
+		{"internal/controller/core/reconciler/grid_meter.go", "return sampledAt > now.Add(-draw.SampleLag)", "return true"},
+	}}},
+	{selectSteadyGridMeter, mutation{"S17 cut passes for a load above the maximum at a grid meter", []edit{
+		{gridFile, "exposureAmps := e.exposures[phase].get()", "exposureAmps := e.exposures[phase].entries[len(e.exposures[phase].entries)-1].amps"},
+	}}},
+	{selectSteadyGridMeter, mutation{"S17 high voltage passes for a load above the maximum at a grid meter", []edit{
+		{gridFile, "circuit.Voltage, HighestVoltagePercent)", "circuit.Voltage, 100)"},
 	}}},
 }

@@ -34,7 +34,7 @@ func (d *device) measureCurrent() int32 {
 	if d.isOverdrawing {
 		return d.slot.maxAmps
 	}
-	return min(d.getDrawAmps(), d.demand.MaxAmps)
+	return min(d.getDrawAmps(), max(d.demand.MaxAmps-d.taperAmps, 0))
 }
 
 // observeMeasurement runs when an owner receives a Status, which may be long after the overdraw that it shows.

@@ -45,6 +45,8 @@ var testOptions = map[string]Options{
 	// The base load often fills the cap of these, so that no vehicle may charge.
 	"TestLeaseOverloadQuirkSchedules": {HasLeaseOverload: true, Features: Features{HasMeters: true, HasOCPP: true, HasQuirks: true}, Properties: safetyProperties},
 
+	"TestGridMeterSchedules": {HasSlowMeters: true, Features: Features{HasMeters: true, HasOverdraw: true}, runSequence: (*world).runSteadyGridMeter, Properties: safetyProperties},
+
 	"TestPlanSchedules":        {HasDepartures: true},
 	"TestPlanOfflineSchedules": {HasDepartures: true, HasOfflineLimits: true},
 	"TestPlanTotalSchedules":   {HasDepartures: true, Features: Features{HasTotals: true}},
@@ -190,6 +192,10 @@ func TestTotalSchedules(t *testing.T) {
 }
 
 func TestMeterSchedules(t *testing.T) {
+	checkSchedules(t, (*scheduleCount+4)/5, testOptions[t.Name()])
+}
+
+func TestGridMeterSchedules(t *testing.T) {
 	checkSchedules(t, (*scheduleCount+4)/5, testOptions[t.Name()])
 }
 

@@ -1,6 +1,7 @@
 package meter_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -38,19 +39,35 @@ func spreadAmps(amps unit.Amps) meter.PhaseAmps {
 	return meter.PhaseAmps{amps, amps, amps}
 }
 
+func convertSecond(second int) unit.Instant {
+	return unit.Instant(time.Duration(second) * time.Second)
+}
+
+func newGridCircuit(baseLoad []int32) *meter.GridCircuit {
+	return &meter.GridCircuit{Voltage: 230, RatingAmps: gridRatingAmps, CapAmps: gridRatingAmps, MaxBaseLoad: spreadAmps(gridMaxBaseLoadAmps), BaseLoad: baseLoad}
+}
+
+func newPromptDraw(amps unit.Amps) meter.ChargerDraw {
+	return meter.ChargerDraw{LeastAmps: amps, PhaseMask: 0b111, Watts: 3 * 230 * int64(amps), SampleLag: meter.PromptSampleLag, IsPrompt: true}
+}
+
+func recordChargers(estimator *meter.GridEstimator, second int, exposureAmps unit.Amps, draws ...meter.ChargerDraw) {
+	estimator.RecordExposure(convertSecond(second), spreadAmps(exposureAmps))
+	estimator.RecordDraws(convertSecond(second), draws)
+}
+
 // runBeside returns the limits of the next secondCount seconds.
 func (l *gridLoop) runBeside(baseLoadAmps int32, secondCount int) []unit.Amps {
 	for range secondCount {
 		second := len(l.limits)
-		circuit := &meter.GridCircuit{
-			Voltage: 230, CapAmps: gridRatingAmps, MaxBaseLoad: spreadAmps(gridMaxBaseLoadAmps), BaseLoad: l.baseLoad, Exposure: spreadAmps(l.limits[second-1]),
-			HasUnmeasuredDraw: !l.isMeasured, SampleLag: 15 * time.Second,
+		circuit := newGridCircuit(l.baseLoad)
+		draw := newPromptDraw(min(l.limits[second-sampleSeconds], l.limits[second-1]))
+		if !l.isMeasured {
+			draw.LeastAmps, draw.IsUnmeasured = 0, true
 		}
-		if l.isMeasured {
-			circuit.LeastDraw = spreadAmps(min(l.limits[second-sampleSeconds], l.limits[second-1]))
-		}
+		recordChargers(&l.estimator, second, l.limits[second-1], draw)
 		reading := &wire.Reading{Amps: slices.Repeat([]int32{baseLoadAmps + int32(l.limits[second-reactionSeconds])}, 3)}
-		estimate, err := l.estimator.Estimate(unit.Instant(time.Duration(second)*time.Second), reading, circuit)
+		estimate, err := l.estimator.Estimate(convertSecond(second), reading, circuit)
 		require.NoError(l.t, err)
 		l.baseLoad, l.limits = estimate.Amps, append(l.limits, max(gridRatingAmps-unit.Amps(estimate.Amps[0]), 0))
 	}
@@ -62,7 +79,9 @@ func TestGridEstimateFollowsTheBaseLoadWithoutOscillation(t *testing.T) {
 	assert.Equal(t, []unit.Amps{150, 340}, slices.Compact(slices.Clone(loop.runBeside(60, 120))))
 	assert.Equal(t, []unit.Amps{200}, slices.Compact(slices.Clone(loop.runBeside(200, 120))), "one cut, at the first reading")
 	assert.Equal(t, []unit.Amps{100}, slices.Compact(slices.Clone(loop.runBeside(300, 120))), "above the maximum")
-	assert.Equal(t, []unit.Amps{390}, slices.Compact(slices.Clone(loop.runBeside(10, 120)[45:])))
+	limits := loop.runBeside(10, 120)
+	assert.Equal(t, []unit.Amps{150, 340, 390}, slices.Compact(slices.Clone(limits)), "a reading just after an increase proves less")
+	assert.EqualValues(t, 390, limits[75])
 }
 
 func TestUnmeasuredChargersGetHalfOfTheRoomAtAGridMeter(t *testing.T) {
@@ -80,14 +99,59 @@ func TestOneWrongGridReadingDoesNotLastAboveTheMaximum(t *testing.T) {
 }
 
 func TestGridReadingBelowTheChargersDrawIsRefused(t *testing.T) {
-	circuit := &meter.GridCircuit{Voltage: 230, CapAmps: gridRatingAmps, Exposure: spreadAmps(100), LeastDraw: spreadAmps(100), ChargerWatts: 69000}
+	circuit := &meter.GridCircuit{Voltage: 230, CapAmps: gridRatingAmps, RatingAmps: gridRatingAmps}
+	estimator := new(meter.GridEstimator)
+	for second := range 10 {
+		recordChargers(estimator, second, 100, newPromptDraw(100))
+	}
 	reading := &wire.Reading{Watts: []int32{23000, 4600, 23000}, PowerFactorPercent: 80}
-	_, err := new(meter.GridEstimator).Estimate(0, reading, circuit)
+	_, err := estimator.Estimate(convertSecond(9), reading, circuit)
 	require.ErrorContains(t, err, "L2 shows 70 A less than the 100 A that the chargers draw")
 
 	circuit.MaxExportAmps = 80
-	estimate, err := new(meter.GridEstimator).Estimate(0, reading, circuit)
+	estimate, err := estimator.Estimate(convertSecond(9), reading, circuit)
 	require.NoError(t, err)
 	assert.Equal(t, []int32{0, 0, 0}, estimate.Amps, "the margin of watts takes no load above the maximum")
 	assert.EqualValues(t, -18400, estimate.NetWatts)
+}
+
+func TestShortfallBesideSlowSamplesIsRefusedOnceALaterSampleConfirmsIt(t *testing.T) {
+	const fallSecond, sampleSecond, lagSeconds = 200, 260, 75
+	for name, laterSampleAmps := range map[string]unit.Amps{"taper": 24, "failed meter": 96} {
+		var estimator meter.GridEstimator
+		var baseLoad []int32
+		firstRefusedSecond := 0
+		for second := range 400 {
+			draw, readingAmps := meter.ChargerDraw{LeastAmps: 96, PhaseMask: 0b111, SampleLag: lagSeconds * time.Second}, int32(5+96)
+			if second >= fallSecond {
+				readingAmps = 5 + 24
+			}
+			if second >= sampleSecond {
+				draw.LeastAmps = laterSampleAmps
+			}
+			recordChargers(&estimator, second, 96, draw)
+			estimate, err := estimator.Estimate(convertSecond(second), &wire.Reading{Amps: slices.Repeat([]int32{readingAmps}, 3)}, newGridCircuit(baseLoad))
+			if err != nil {
+				firstRefusedSecond = cmp.Or(firstRefusedSecond, second)
+				continue
+			}
+			require.Zero(t, firstRefusedSecond, "a refusal lasts")
+			baseLoad = estimate.Amps
+			require.GreaterOrEqual(t, baseLoad[0], int32(5), "%s, second %d", name, second)
+		}
+		assert.EqualValues(t, 5, baseLoad[0], name)
+		assert.Equal(t, map[string]int{"failed meter": fallSecond + lagSeconds}[name], firstRefusedSecond, name)
+	}
+}
+
+func TestCutBeforeTheFirstReadingsProvesNoLoadAboveTheMaximum(t *testing.T) {
+	var estimator meter.GridEstimator
+	var estimates []int32
+	for second := range 8 {
+		recordChargers(&estimator, second, 20, newPromptDraw(20))
+		estimate, err := estimator.Estimate(convertSecond(second), &wire.Reading{Amps: []int32{390, 390, 390}}, newGridCircuit(nil))
+		require.NoError(t, err)
+		estimates = append(estimates, estimate.Amps[0])
+	}
+	assert.Equal(t, []int32{250, 250, 250, 250, 250, 250, 370, 370}, estimates)
 }

@@ -38,6 +38,8 @@ type chargerState struct {
 	demandLimit         vehicle.DemandLimit
 	demandLimitDeadline unit.Instant
 	excessWindow        authority.ExcessWindow
+	// sampledAt is the latest instant at which progress.MeasuredAmps may have been measured.
+	sampledAt unit.Instant
 }
 
 func (c *chargerState) getDeadline() unit.Instant {

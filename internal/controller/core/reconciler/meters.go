@@ -26,8 +26,7 @@ type meters struct {
 	// hasNewStaleReading is set if a new one has ended a reading that the policy's base load still has.
 	hasNewStaleReading bool
 	expiry             report.UnsavedChange
-	// gridEstimators has one for each circuit id with a reading that includes the chargers.
-	gridEstimators map[string]meter.GridEstimator
+	grid               gridMeters
 }
 
 // HandleReadings takes the readings of an update, after New or HandleUpdate has taken the rest of it.

@@ -20,6 +20,7 @@ const (
 func (r *Reconciler) scanTimers(now unit.Instant) {
 	r.scanAt = now.Add(scanPeriod)
 	r.isCongestionKnown = false
+	r.recordGridCircuits(now)
 	prefetchedCount := 0
 	for index, deadline := range r.deadlines {
 		if deadline > r.scanAt {
