@@ -33,6 +33,7 @@ func (f *fixture) hedgeAroundFrozenNode() (hedging *client.Client, resumeNode fu
 	hedging = client.New(frozen.URL, f.admin.Token, f.admin.BaseURL)
 	hedging.HedgeDelay = time.Nanosecond
 	hedging.HTTPClient = &http.Client{Transport: roundTripFunc(func(request *http.Request) (*http.Response, error) {
+		request.Header.Del(client.DeadlineHeader) // The key alone must stop the copy of a reading.
 		if request.URL.Host == f.address {
 			<-isReceived
 		}

@@ -183,7 +183,7 @@ func (s *fakeStore) RenewTokenLease(_ context.Context, revision uint64) (*wire.T
 		return nil, storeclient.ErrUnavailable
 	}
 	own := &wire.TokenLease{NodeName: "api-1", Revision: revision, RemainingMicros: wire.TokenLeaseDuration.Microseconds()}
-	return &wire.TokenLeaseGrant{MinRevision: s.faults.minLeaseRevision, Leases: append([]*wire.TokenLease{own}, s.faults.otherLeases...)}, nil
+	return &wire.TokenLeaseGrant{MinRevision: s.faults.minLeaseRevision, Leases: append([]*wire.TokenLease{own}, s.faults.otherLeases...), ClockMicros: time.Now().UnixMicro()}, nil
 }
 
 func (s *fakeStore) ListMembers(context.Context) ([]*wire.Member, error) {

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"net/http"
 	"reflect"
+	"strconv"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/document"
@@ -15,8 +17,12 @@ import (
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
-// readingTimeout outlasts an election. A reading counts as new when it is saved, so it must not wait longer.
-const readingTimeout = 2 * time.Second
+const (
+	// readingTimeout outlasts an election. A reading counts as new when it is saved, so it must not wait longer.
+	readingTimeout = 2 * time.Second
+	// maxReadingTransit is the latest deadline after a reading's arrival. It allows for the lag of storeClock.
+	maxReadingTransit = readingTimeout + time.Second
+)
 
 func (s *server) registerMeterOperations(r *router) {
 	register(r, operation{
@@ -34,7 +40,13 @@ type putBaseLoadInput struct {
 	ID      string `path:"id" maxLength:"128"`
 	Circuit string `path:"circuit" maxLength:"128"`
 	WriteParameters
-	RawBody []byte
+	Deadline int64 `header:"Ampgrant-Deadline" minimum:"0" doc:"The Ampgrant-Store-Time after which the reading is too old, and gets 409"`
+	RawBody  []byte
+}
+
+type putBaseLoadOutput struct {
+	StoreTime string `header:"Ampgrant-Store-Time" doc:"The store's clock in microseconds, for the Ampgrant-Deadline of later readings"`
+	Body      client.WriteResult
 }
 
 type resetBaseLoadInput struct {
@@ -52,7 +64,7 @@ type readingBody struct {
 	IncludesChargers   bool    `json:"includes_chargers,omitempty"`
 }
 
-func (s *server) putBaseLoad(ctx context.Context, caller *wire.Token, input *putBaseLoadInput) (*output[client.WriteResult], error) {
+func (s *server) putBaseLoad(ctx context.Context, caller *wire.Token, input *putBaseLoadInput) (*putBaseLoadOutput, error) {
 	var body readingBody
 	if _, err := document.ParseJSON(input.RawBody, &body, func() error { return nil }); err != nil {
 		return nil, err
@@ -72,7 +84,42 @@ func (s *server) putBaseLoad(ctx context.Context, caller *wire.Token, input *put
 		}
 		reading.Sequence = new(uint64(*body.Sequence))
 	}
-	return s.writeReading(ctx, caller, input.WriteParameters, reading)
+	if refusal := s.setReadingDeadline(ctx, reading, input.Deadline); refusal != nil {
+		return nil, refusal
+	}
+	result, err := s.writeReading(ctx, caller, input.WriteParameters, reading)
+	if err != nil {
+		return nil, err
+	}
+	return &putBaseLoadOutput{s.formatStoreTime(), result.Body}, nil
+}
+
+// setReadingDeadline takes the caller's deadline, or 0. It refuses a late reading itself, so that no owner remembers that.
+func (s *server) setReadingDeadline(ctx context.Context, reading *wire.Reading, deadlineMicros int64) *problem {
+	if s.lease.clock.readMicros() == 0 {
+		if refusal := s.lease.requireLease(ctx); refusal != nil {
+			return refusal
+		}
+	}
+	switch nowMicros := s.lease.clock.readMicros(); {
+	case nowMicros == 0: // The leader is of the previous release, or its clock has not started.
+		reading.DeadlineMicros = deadlineMicros
+	case deadlineMicros != 0 && deadlineMicros < nowMicros:
+		refusal := newFieldProblem(http.StatusConflict, client.DeadlineHeader, deadlineMicros, "has passed, so the reading was discarded; the store's time is %d", nowMicros)
+		refusal.header = http.Header{client.StoreTimeHeader: {s.formatStoreTime()}}
+		return refusal
+	default:
+		reading.DeadlineMicros = min(cmp.Or(deadlineMicros, math.MaxInt64), nowMicros+maxReadingTransit.Microseconds())
+	}
+	return nil
+}
+
+// formatStoreTime returns an empty string if that is unknown.
+func (s *server) formatStoreTime() string {
+	if nowMicros := s.lease.clock.readMicros(); nowMicros != 0 {
+		return strconv.FormatInt(nowMicros, 10)
+	}
+	return ""
 }
 
 func (s *server) resetBaseLoad(ctx context.Context, caller *wire.Token, input *resetBaseLoadInput) (*output[client.WriteResult], error) {

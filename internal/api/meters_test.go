@@ -1,10 +1,17 @@
 package api
 
 import (
+	"bytes"
+	"context"
+	"io"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
 func TestInvalidReadingsAreRefusedWithTheirCause(t *testing.T) {
@@ -26,4 +33,43 @@ func TestInvalidReadingsAreRefusedWithTheirCause(t *testing.T) {
 		assert.Contains(t, response.body, expected, body)
 	}
 	assert.Equal(t, http.StatusNotFound, f.send("admin", "PUT /v1/depots/west/circuits/main/base-load", `{"watts": [1, 1, 1]}`).status)
+}
+
+func TestAbandonedReadingIsRefusedWhenAProxyDeliversIt(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	var holdsRequests bool
+	var held *http.Request
+	var heldBody []byte
+	requestCount, meter := 0, client.New(f.admin.BaseURL, f.admin.Token)
+	meter.MaxAttempts = 1
+	meter.HTTPClient = &http.Client{Transport: roundTripFunc(func(request *http.Request) (*http.Response, error) {
+		if requestCount++; !holdsRequests {
+			return f.admin.HTTPClient.Transport.RoundTrip(request)
+		}
+		held = request.Clone(t.Context())
+		heldBody, _ = io.ReadAll(request.Body) // It is in memory.
+		<-request.Context().Done()
+		return nil, request.Context().Err()
+	})}
+	putReading := func(ctx context.Context) error {
+		_, err := meter.PutBaseLoad(ctx, "north", "main", client.Reading{Amps: []float64{2, 2, 2}}, client.WriteOptions{})
+		return err
+	}
+	require.NoError(t, putReading(t.Context()))
+	require.NoError(t, putReading(t.Context()))
+	assert.Equal(t, 3, requestCount, "only the first reading asks for the store's time")
+
+	holdsRequests = true
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	require.ErrorIs(t, putReading(ctx), context.DeadlineExceeded)
+	require.NotNil(t, held)
+	revision := f.store.getRevision()
+	held.Body = io.NopCloser(bytes.NewReader(heldBody))
+	response, err := f.admin.HTTPClient.Do(held)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	assert.Equal(t, http.StatusConflict, response.StatusCode)
+	assert.Equal(t, revision, f.store.getRevision())
 }

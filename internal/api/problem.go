@@ -20,6 +20,8 @@ const problemContentType = "application/problem+json"
 // problem gives client.Problem the methods that huma needs of an error.
 type problem struct {
 	client.Problem
+	// header is nil unless the response has headers that Status does not imply.
+	header http.Header
 }
 
 func (p *problem) GetStatus() int { return p.Status }
@@ -33,11 +35,11 @@ func (p *problem) GetHeaders() http.Header {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		return http.Header{"Retry-After": {"1"}}
 	}
-	return nil
+	return p.header
 }
 
 func newProblem(status int, detail string) *problem {
-	return &problem{client.Problem{Status: status, Title: http.StatusText(status), Detail: detail}}
+	return &problem{Problem: client.Problem{Status: status, Title: http.StatusText(status), Detail: detail}}
 }
 
 func newFieldProblem(status int, field string, value any, format string, arguments ...any) *problem {

@@ -25,6 +25,7 @@ const (
 type tokenLease struct {
 	store     storeClient
 	directory *directoryCache
+	clock     storeClock
 
 	mutex sync.Mutex
 	// startTime is when the latest granted request was sent, so a delayed grant extends nothing.
@@ -45,6 +46,7 @@ func (l *tokenLease) requestRenewal(ctx context.Context) ([]*wire.TokenLease, er
 	if err != nil {
 		return nil, err
 	}
+	l.clock.recordGrant(grant.ClockMicros)
 	isCurrent := func(d *directory) bool { return d.entries != nil && d.entries.Revision >= grant.MinRevision }
 	if isCurrent(l.directory.waitUntil(ctx, isCurrent)) {
 		l.mutex.Lock()

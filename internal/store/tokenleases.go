@@ -75,5 +75,17 @@ func (s *server) RenewTokenLease(ctx context.Context, request *wire.TokenLeaseRe
 	if err := term.confirmLeadership(ctx); err != nil {
 		return nil, err
 	}
-	return &wire.TokenLeaseGrant{MinRevision: term.directoryRevision.Load(), Leases: term.tokenLeases.listLeases(time.Now())}, nil
+	return &wire.TokenLeaseGrant{MinRevision: term.directoryRevision.Load(), Leases: term.tokenLeases.listLeases(time.Now()), ClockMicros: s.readMonotonicMicros()}, nil
+}
+
+// readMonotonicMicros returns the store's clock without its steps back, or 0 before it has started.
+func (s *server) readMonotonicMicros() int64 {
+	return readState(s.machine, func(current *state.State) int64 {
+		host, steady := s.replica.ReadClocks()
+		clock := current.GetClockState()
+		if !steady.IsKnown() || steady.Origin != clock.GetOrigin() {
+			return 0
+		}
+		return current.ReadClock(steady.Read(host.BootMicros)).UnixMicros + clock.GetBackSumMicros()
+	})
 }

@@ -49,6 +49,8 @@ type Client struct {
 	// preferredIndex is accessed atomically. It is no atomic.Int32, so that an
 	// idle Client may be copied.
 	preferredIndex int32
+	// storeTime holds a storeTimeSample once a reading has been answered.
+	storeTime atomic.Value
 }
 
 // New returns a client with default settings.

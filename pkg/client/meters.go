@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/url"
+	"strconv"
 	"time"
 )
 
@@ -51,21 +53,44 @@ type BaseLoad struct {
 	OverloadBoundAmps *int32 `json:"overload_bound_amps,omitempty"`
 }
 
-// PutBaseLoad saves a meter's reading. Of options, only DryRun and IdempotencyKey apply.
+// PutBaseLoad saves a meter's reading. Of options, only DryRun and IdempotencyKey apply. The server discards
+// a reading that arrives after the deadline of ctx, or over 3 s after the call, whatever has delayed it.
 func (c *Client) PutBaseLoad(ctx context.Context, depotID, circuitID string, reading Reading, options WriteOptions) (*WriteResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, readingTimeout)
 	defer cancel()
-	return c.writeBaseLoad(ctx, http.MethodPut, depotID, circuitID, reading, options)
+	r := newBaseLoadRequest(http.MethodPut, depotID, circuitID, reading, options)
+	sample, _ := c.storeTime.Load().(storeTimeSample)
+	if time.Since(sample.receivedAt) < storeTimeLifetime {
+		return c.sendReading(ctx, r, sample)
+	}
+	// The refusal of a deadline that has certainly passed has the store's time. A server without deadlines saves the reading instead.
+	result, err := c.sendReading(ctx, r, storeTimeSample{})
+	if problem, isProblem := errors.AsType[*Problem](err); isProblem && problem.storeTime != "" {
+		return c.sendReading(ctx, r, parseStoreTime(problem.storeTime))
+	}
+	return result, err
+}
+
+// sendReading dates r by the deadline of ctx, and keeps the store's time from the response.
+func (c *Client) sendReading(ctx context.Context, r request, sample storeTimeSample) (*WriteResult, error) {
+	deadline, _ := ctx.Deadline()
+	r.header.Set(DeadlineHeader, strconv.FormatInt(sample.convertTime(deadline), 10))
+	result, header, err := fetchJSONAndHeader[WriteResult](ctx, c, r)
+	if problem, isProblem := errors.AsType[*Problem](err); isProblem && problem.Field == DeadlineHeader {
+		c.storeTime.Store(parseStoreTime(problem.storeTime))
+	} else if err == nil {
+		c.storeTime.Store(parseStoreTime(header.Get(StoreTimeHeader)))
+	}
+	return result, err
 }
 
 // ResetBaseLoad forgets a circuit's observed maximum, and the last reading of a meter that has stopped, so that
 // max_base_load_amps applies again. Of options, only DryRun and IdempotencyKey apply.
 func (c *Client) ResetBaseLoad(ctx context.Context, depotID, circuitID string, options WriteOptions) (*WriteResult, error) {
-	return c.writeBaseLoad(ctx, http.MethodDelete, depotID, circuitID, nil, options)
+	return fetchJSON[WriteResult](ctx, c, newBaseLoadRequest(http.MethodDelete, depotID, circuitID, nil, options))
 }
 
-func (c *Client) writeBaseLoad(ctx context.Context, method, depotID, circuitID string, body any, options WriteOptions) (*WriteResult, error) {
+func newBaseLoadRequest(method, depotID, circuitID string, body any, options WriteOptions) request {
 	path := getDepotPath(depotID) + "/circuits/" + url.PathEscape(circuitID) + "/base-load"
-	options = WriteOptions{DryRun: options.DryRun, IdempotencyKey: options.IdempotencyKey}
-	return fetchJSON[WriteResult](ctx, c, newWriteRequest(method, path, body, options))
+	return newWriteRequest(method, path, body, WriteOptions{DryRun: options.DryRun, IdempotencyKey: options.IdempotencyKey})
 }

@@ -43,6 +43,8 @@ type Problem struct {
 	hasOriginHeader bool
 	// clockOffset is by how much the Date header was ahead of the local clock, less up to a second.
 	clockOffset time.Duration
+	// storeTime is the value of StoreTimeHeader.
+	storeTime string
 }
 
 // FieldError is one of the errors of a request.
@@ -75,6 +77,7 @@ func readProblem(response *http.Response) *Problem {
 			response.Request.Method, location.Redacted())
 	}
 	problem.Status, problem.Title = response.StatusCode, http.StatusText(response.StatusCode)
+	problem.storeTime = response.Header.Get(StoreTimeHeader)
 	problem.hasOriginHeader = response.Header.Get(OriginHeader) != ""
 	if seconds, err := strconv.Atoi(response.Header.Get("Retry-After")); err == nil {
 		problem.RetryAfter = time.Duration(seconds) * time.Second

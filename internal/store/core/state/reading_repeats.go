@@ -5,16 +5,22 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/fleet"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 	"github.com/veltra-depots/ampgrant/internal/store/core/rulebook"
 )
 
 // The store repeats the reading of a circuit with meter_period_seconds, each second and under a new revision, until that
 // period has passed. Owners and chargers thus need only one duration of a reading (S17). See journal/slow-and-grid-meters.md.
 
-const repeatPeriodMicros = int64(time.Second / time.Microsecond)
+const (
+	repeatPeriodMicros = int64(time.Second / time.Microsecond)
+	// The last repetition is due at a multiple of lastRepeatStepMicros, at least that long before the period's end.
+	// That leaves the leader time to propose it.
+	lastRepeatStepMicros = repeatPeriodMicros / 5
+)
 
 // findRepeatTime returns the clock.GetMonotonicMicros from which reading is repeated, or never.
-// It is a whole second, so that one entry repeats the readings of all depots.
+// Except for the last, it is a whole second, so that one entry repeats the readings of all depots.
 func (s *State) findRepeatTime(target *fleet.Depot, reading *wire.Reading) int64 {
 	if reading.IsStale || reading.RepeatedMicros >= reading.PeriodMicros || target.Summary == nil || !target.Summary.HasCircuit(reading.CircuitId) || !s.isReadingRecent(reading) {
 		return rulebook.Never
@@ -22,6 +28,10 @@ func (s *State) findRepeatTime(target *fleet.Depot, reading *wire.Reading) int64
 	savedMicros := reading.UnixMicros + reading.BackSumMicros
 	dueMicros := (savedMicros/repeatPeriodMicros + 1) * repeatPeriodMicros
 	periodMicros := min(reading.PeriodMicros, target.GetMeterPeriodMicros(reading.CircuitId))
+	lastMicros := ((savedMicros-reading.RepeatedMicros+periodMicros)/lastRepeatStepMicros - 1) * lastRepeatStepMicros
+	if lastMicros > savedMicros && !s.isReplaying(migrate.WholeSecondRepeats) {
+		dueMicros = min(dueMicros, lastMicros)
+	}
 	if max(dueMicros, s.rules.Clock.GetMonotonicMicros())-savedMicros+reading.RepeatedMicros > periodMicros {
 		return rulebook.Never
 	}

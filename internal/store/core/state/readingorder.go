@@ -9,25 +9,29 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/core/refusals"
 )
 
-// sequenceRetention is how long a lower sequence is refused. A meter that restarts counts from 0 again.
+// sequenceRetention is how long a lower sequence is refused, unless the latest reading lasts longer. A meter that restarts counts from 0 again.
 const sequenceRetention = time.Minute
 
 // orderReading returns the result of a reading that must not replace latest, the stored
 // reading of its circuit. Otherwise it gives reading what that inherits, and returns nil.
 func (s *State) orderReading(reading, latest *wire.Reading) *wire.WriteResult {
 	latestAge := time.Duration(reading.UnixMicros-latest.UnixMicros+latest.RepeatedMicros) * time.Microsecond
+	lifetime := wire.ReadingDuration
+	if !s.isReplaying(migrate.ReadingsWithoutDeadlines) {
+		lifetime += time.Duration(latest.PeriodMicros) * time.Microsecond
+	}
 	switch {
 	case reading.Sequence == nil:
 		// A reading from the command line must not let a delayed one of the meter in.
 		reading.Sequence = latest.Sequence
 		isOvertaken := reading.CallUnixMicros != 0 && reading.CallUnixMicros < latest.CallUnixMicros
-		if isOvertaken && latestAge < wire.ReadingDuration {
+		if isOvertaken && latestAge < lifetime {
 			return mergeOvertakenReading(reading, latest)
 		}
 		return nil
 	case latest.Sequence == nil || *reading.Sequence > *latest.Sequence:
 		return nil
-	case latestAge > sequenceRetention && !s.isReplaying(migrate.PermanentReadingSequence):
+	case latestAge > max(sequenceRetention, lifetime) && !s.isReplaying(migrate.PermanentReadingSequence):
 		return nil
 	case *reading.Sequence == *latest.Sequence && slices.Equal(reading.Amps, latest.Amps):
 		// A repetition succeeds, and does not extend the reading.

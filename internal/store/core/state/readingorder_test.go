@@ -66,6 +66,58 @@ func TestSequenceOrdersReadingsForAMinute(t *testing.T) {
 	h.requireSaved(newSequencedWrite(300, 1, 2))
 }
 
+func TestReadingAfterItsDeadlineIsRefused(t *testing.T) {
+	h := newFleetHarness(t)
+	newDatedWrite := func(remaining time.Duration, key string) *wire.Write {
+		write := newReadingWrite(0, 2, 2, 2)
+		write.IdempotencyKey, write.GetReading().DeadlineMicros = key, h.now.Add(remaining).UnixMicro()
+		return write
+	}
+	version := h.requireSaved(newDatedWrite(time.Second, "key"))
+	assert.Equal(t, version, h.requireSaved(newDatedWrite(2*time.Second, "key")), "each api node sets its own deadline")
+	h.requireRefused(newDatedWrite(-time.Second, ""), wire.Refusal_CODE_CONFLICT, "Ampgrant-Deadline")
+
+	h.downgradeToVersion5()
+	h.requireSaved(newDatedWrite(-time.Second, ""))
+}
+
+func TestSlowMetersReadingIsNotOvertakenWhileItIsValid(t *testing.T) {
+	for field, usesSequence := range map[string]bool{"sequence": true, "Ampgrant-Call-Time": false} {
+		h := newMeteredHarness(t)
+		h.editMeter("meter_period_seconds", func(circuit *wire.Circuit) { circuit.MeterPeriodSeconds = 60 })
+		newOrderedWrite := func(order int64, amps int32) *wire.Write {
+			write := newBaseLoadReading(amps, amps, amps)
+			if write.CallUnixMicros = order; usesSequence {
+				write.GetReading().Sequence = new(uint64(order))
+			}
+			return write
+		}
+		h.requireSaved(newOrderedWrite(2, 30))
+		for range 69 {
+			h.advanceTime(time.Second)
+			h.requireRefused(newOrderedWrite(1, 2), wire.Refusal_CODE_CONFLICT, field)
+		}
+		h.advanceTime(2 * time.Second)
+		h.requireSaved(newOrderedWrite(1, 2))
+	}
+}
+
+func TestLastRepetitionIsNearTheEndOfThePeriod(t *testing.T) {
+	const period, tickInterval = 3 * time.Second, 50 * time.Millisecond
+	for offset := time.Duration(0); offset < time.Second; offset += 70 * time.Millisecond {
+		h := newMeteredHarness(t)
+		h.editMeter("meter_period_seconds", func(circuit *wire.Circuit) { circuit.MeterPeriodSeconds = int32(period.Seconds()) })
+		h.advanceTime(offset)
+		h.requireSaved(newBaseLoadReading(9, 0, 0))
+		for range 2 * period / tickInterval {
+			h.advanceTime(tickInterval)
+		}
+		repeated := time.Duration(h.getLatestReading().RepeatedMicros) * time.Microsecond
+		assert.LessOrEqual(t, repeated, period)
+		assert.GreaterOrEqual(t, repeated, period-400*time.Millisecond, offset)
+	}
+}
+
 func TestOnlyAWrongStartOfTheClockEndsAllReadings(t *testing.T) {
 	start := &wire.ClockUpdate{StartedOrigin: 1}
 	for name, test := range map[string]struct {

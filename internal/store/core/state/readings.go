@@ -26,6 +26,8 @@ func (s *State) checkReading(caller *wire.Token, reading *wire.Reading) *wire.Re
 		return refusals.Newf(wire.Refusal_CODE_NOT_FOUND, "id", reading.DepotId, "no such depot")
 	case !summary.HasCircuit(reading.CircuitId):
 		return refusals.Newf(wire.Refusal_CODE_NOT_FOUND, "circuit", reading.CircuitId, "depot %s has no such circuit", reading.DepotId)
+	case reading.DeadlineMicros != 0 && s.rules.Clock.GetMonotonicMicros() > reading.DeadlineMicros && !s.isReplaying(migrate.ReadingsWithoutDeadlines):
+		return refusals.Newf(wire.Refusal_CODE_CONFLICT, "Ampgrant-Deadline", reading.DeadlineMicros, "had passed when the reading reached the store, so it was discarded")
 	}
 	return s.fleet.Depots[reading.DepotId].CheckExport(reading)
 }
