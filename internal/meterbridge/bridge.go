@@ -4,8 +4,10 @@ package meterbridge
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"time"
 
@@ -13,14 +15,17 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
 const (
 	reconnectDelay = time.Second
 	// minReportInterval bounds the writes for a meter that publishes many times a second.
 	minReportInterval = 200 * time.Millisecond
-	// maxSampleAge discards a sample that has waited for a slow report, because a reading counts as new when it is saved.
-	maxSampleAge = time.Second
+	// maxQueueDuration discards a sample that has waited for a slow report.
+	maxQueueDuration = time.Second
+	// maxSampleAge is the highest age of a measurement when it is saved. It counts as new from then on.
+	maxSampleAge = 5 * time.Second
 	// maxSilence is above the longest meter_period_seconds.
 	maxSilence = 70 * time.Second
 )
@@ -28,10 +33,23 @@ const (
 // Values has a number for each of L1, L2 and L3.
 type Values = [topology.PhaseCount]float64
 
+// Sample is a measurement, or with Err an unusable answer.
+type Sample struct {
+	Values Values
+	// TakenAfter is no later than the measurement of any of Values.
+	TakenAfter time.Time
+	Err        error
+
+	queuedAt time.Time
+}
+
+// numberPattern matches what differs between two errors of one kind.
+var numberPattern = regexp.MustCompile(`-?[0-9][0-9.]*`)
+
 // Source is a meter.
 type Source interface {
-	// Follow connects, and calls handleSample for each measurement or unusable answer, until the connection fails or ctx ends.
-	Follow(ctx context.Context, handleSample func(Values, error)) error
+	// Follow connects, and calls handleSample for each Sample, until the connection fails or ctx ends.
+	Follow(ctx context.Context, handleSample func(Sample)) error
 }
 
 // Bridge joins a source to the API.
@@ -41,78 +59,95 @@ type Bridge struct {
 	Scale float64
 	// ErrorValues are the meter's error codes, before Scale.
 	ErrorValues []float64
-	Report      func(context.Context, Values) error
-	// HandleState is called with the first outcome, and with each that differs from the one before. It is nil for a reported reading.
+	// Report must not have the values saved after the deadline of its context.
+	Report func(context.Context, Values) error
+	// HandleState is called with the first outcome, and with each that differs from the one before in more than numbers.
+	// It is nil for a reported reading.
 	HandleState func(error)
-}
-
-type sample struct {
-	values  Values
-	err     error
-	takenAt time.Time
 }
 
 // Run returns when ctx ends.
 func (b *Bridge) Run(ctx context.Context) {
-	latest := make(chan sample, 1)
-	handleSample := func(values Values, err error) {
+	// An error has its own channel, so that it replaces no measurement.
+	measurements, failures := make(chan Sample, 1), make(chan Sample, 1)
+	handleSample := func(sample Sample) {
+		latest := measurements
+		if sample.queuedAt = time.Now(); sample.Err != nil {
+			latest = failures
+		}
 		select {
 		case <-latest:
 		default:
 		}
 		select {
-		case latest <- sample{values, err, time.Now()}:
+		case latest <- sample:
 		default:
 		}
 	}
 	var group errgroup.Group
 	group.Go(func() error {
 		for {
-			handleSample(Values{}, b.Source.Follow(ctx, handleSample))
+			handleSample(Sample{Err: b.Source.Follow(ctx, handleSample)})
 			if err := wait.Sleep(ctx, reconnectDelay); err != nil {
 				return err
 			}
 		}
 	})
-	b.reportSamples(ctx, latest)
+	b.reportSamples(ctx, measurements, failures)
 	_ = group.Wait() // It is the error of ctx.
 }
 
-func (b *Bridge) reportSamples(ctx context.Context, latest <-chan sample) {
+func (b *Bridge) reportSamples(ctx context.Context, measurements, failures <-chan Sample) {
 	previousState := ""
+	var measuredAt, nextReportAt time.Time
 	for {
 		var err error
+		_ = wait.Sleep(ctx, time.Until(nextReportAt)) // The select sees the end of ctx.
 		select {
 		case <-ctx.Done():
 		case <-time.After(maxSilence):
 			err = fmt.Errorf("the meter has sent no reading for %v", maxSilence)
-		case s := <-latest:
-			if s.err == nil && time.Since(s.takenAt) > maxSampleAge {
+		case sample := <-failures:
+			// A device may publish other messages on the topic of its readings.
+			if err = sample.Err; errors.Is(err, errNoNumber) && time.Since(measuredAt) < wire.ReadingDuration {
 				continue
 			}
-			err = b.reportSample(ctx, s)
+		case sample := <-measurements:
+			if time.Since(sample.queuedAt) > maxQueueDuration {
+				continue
+			}
+			err = b.reportSample(ctx, sample)
+			measuredAt, nextReportAt = time.Now(), time.Now().Add(minReportInterval)
 		}
 		if ctx.Err() != nil {
 			return
 		}
-		if state := fmt.Sprint(err); state != previousState {
+		if state := numberPattern.ReplaceAllString(fmt.Sprint(err), ""); state != previousState {
 			previousState = state
 			b.HandleState(err)
 		}
-		_ = wait.Sleep(ctx, minReportInterval) // The next iteration sees the end of ctx.
 	}
 }
 
-func (b *Bridge) reportSample(ctx context.Context, s sample) error {
-	if s.err != nil {
-		return s.err
-	}
-	for phase, value := range s.values {
-		if math.IsNaN(value) || math.IsInf(value, 0) || slices.Contains(b.ErrorValues, value) {
+func (b *Bridge) reportSample(ctx context.Context, sample Sample) error {
+	for phase, value := range sample.Values {
+		// A float32 register holds a code such as 9999.9 only approximately.
+		isCode := func(code float64) bool { return float32(code) == float32(value) }
+		if math.IsNaN(value) || math.IsInf(value, 0) || slices.ContainsFunc(b.ErrorValues, isCode) {
 			return fmt.Errorf("the value %v of L%d is an error code", value, phase+1)
 		}
 		// The server rounds up, so an error of the product in its last digit would add an ampere.
-		s.values[phase] = math.Round(value*b.Scale*1e6) / 1e6
+		sample.Values[phase] = math.Round(value*b.Scale*1e6) / 1e6
 	}
-	return b.Report(ctx, s.values)
+	if age := measureAge(sample.TakenAfter); age >= maxSampleAge {
+		return fmt.Errorf("a measurement was discarded, because it may be %v old", age.Round(time.Second))
+	}
+	ctx, cancel := context.WithDeadline(ctx, sample.TakenAfter.Add(maxSampleAge))
+	defer cancel()
+	return b.Report(ctx, sample.Values)
+}
+
+// measureAge asks both clocks, since the monotonic one stops in a suspend.
+func measureAge(instant time.Time) time.Duration {
+	return max(time.Since(instant), time.Since(instant.Round(0)))
 }

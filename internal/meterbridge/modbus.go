@@ -19,8 +19,8 @@ import (
 
 const (
 	pollInterval = time.Second
-	// modbusTimeout is for each register, so that the first phase is at most about a second old.
-	modbusTimeout = 500 * time.Millisecond
+	// modbusTimeout is for each register, so that a poll leaves time to report it within maxSampleAge.
+	modbusTimeout = 1300 * time.Millisecond
 )
 
 // registerType describes one value of a meter.
@@ -71,7 +71,7 @@ func (s *ModbusSource) Validate() error {
 }
 
 // Follow implements Source. Every failure ends the connection, so that no late answer passes for that of the next request.
-func (s *ModbusSource) Follow(ctx context.Context, handleSample func(Values, error)) error {
+func (s *ModbusSource) Follow(ctx context.Context, handleSample func(Sample)) error {
 	client, err := modbus.NewClient(&modbus.ClientConfiguration{URL: "tcp://" + s.Address, Timeout: modbusTimeout, Logger: log.New(io.Discard, "", 0)})
 	if err != nil {
 		return err
@@ -84,13 +84,13 @@ func (s *ModbusSource) Follow(ctx context.Context, handleSample func(Values, err
 		return err
 	}
 	for {
-		var values Values
+		sample := Sample{TakenAfter: time.Now()}
 		for phase, address := range s.Registers {
-			if values[phase], err = s.readValue(client, uint16(address)); err != nil {
+			if sample.Values[phase], err = s.readValue(client, uint16(address)); err != nil {
 				return fmt.Errorf("read register %d of unit %d: %w", address, s.UnitID, err)
 			}
 		}
-		handleSample(values, nil)
+		handleSample(sample)
 		if err := wait.Sleep(ctx, pollInterval); err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/url"
 	"slices"
@@ -22,8 +23,7 @@ import (
 )
 
 const (
-	connectTimeout = 5 * time.Second
-	// keepAliveSeconds also bounds the age of the messages that a stalled connection delivers late.
+	connectTimeout   = 5 * time.Second
 	keepAliveSeconds = 3
 	maxPacketBytes   = 256 << 10
 	// maxPhaseSkew is how long a phase waits for the messages of the others.
@@ -31,6 +31,12 @@ const (
 	// omitRetained is the retain handling by which a broker sends no retained message, which may be of any age.
 	omitRetained = 2
 )
+
+// errNoNumber is for a message that is no reading.
+var errNoNumber = errors.New("has no number")
+
+// integerErrorCodes are the missingBits of the Modbus registers, which a converter forwards without their type.
+var integerErrorCodes = []float64{math.MinInt16, math.MaxInt16, math.MaxUint16, math.MinInt32, math.MaxInt32, math.MaxUint32}
 
 var defaultPorts = map[string]string{"mqtt": "1883", "mqtts": "8883"}
 
@@ -63,19 +69,27 @@ func (s *MQTTSource) Validate() error {
 }
 
 // Follow implements Source.
-func (s *MQTTSource) Follow(ctx context.Context, handleSample func(Values, error)) error {
+func (s *MQTTSource) Follow(ctx context.Context, handleSample func(Sample)) error {
 	connectCtx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	connection, err := s.dialBroker(connectCtx)
 	if err != nil {
 		return fmt.Errorf("connect to the broker: %w", err)
 	}
+	return s.followConnection(ctx, connection, handleSample)
+}
+
+func (s *MQTTSource) followConnection(ctx context.Context, connection net.Conn, handleSample func(Sample)) error {
 	defer connection.Close()
-	collector := phaseCollector{source: s, handleSample: handleSample}
+	connectCtx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	collector, pinger := phaseCollector{source: s, handleSample: handleSample}, &datingPinger{answeredAt: time.Now()}
 	client := paho.NewClient(paho.ClientConfig{
-		Conn: packets.NewThreadSafeConn(connection),
+		Conn: packets.NewThreadSafeConn(connection), PingHandler: pinger,
 		OnPublishReceived: []func(paho.PublishReceived) (bool, error){func(received paho.PublishReceived) (bool, error) {
-			collector.handleMessage(time.Now(), received.Packet.Topic, received.Packet.Payload)
+			if sentAfter, err := pinger.getAnsweredTime(); err == nil {
+				collector.handleMessage(time.Now(), sentAfter, received.Packet.Topic, received.Packet.Payload)
+			}
 			return true, nil
 		}},
 	})
@@ -101,7 +115,8 @@ func (s *MQTTSource) Follow(ctx context.Context, handleSample func(Values, error
 	case <-ctx.Done():
 		return ctx.Err()
 	case <-client.Done():
-		return errors.New("the connection to the broker has ended")
+		_, err := pinger.getAnsweredTime()
+		return cmp.Or(err, errors.New("the connection to the broker has ended"))
 	}
 }
 
@@ -119,13 +134,13 @@ func (s *MQTTSource) dialBroker(ctx context.Context) (net.Conn, error) {
 
 // phaseCollector makes a sample once each phase has a new value. It uses no value twice.
 type phaseCollector struct {
-	source       *MQTTSource
-	handleSample func(Values, error)
-	values       Values
-	receivedAt   [topology.PhaseCount]time.Time
+	source                *MQTTSource
+	handleSample          func(Sample)
+	values                Values
+	receivedAt, sentAfter [topology.PhaseCount]time.Time
 }
 
-func (c *phaseCollector) handleMessage(now time.Time, topic string, payload []byte) {
+func (c *phaseCollector) handleMessage(now, sentAfter time.Time, topic string, payload []byte) {
 	topics, fields := c.source.Topics, c.source.Fields
 	for phase := range c.values {
 		if topics[phase%len(topics)] != topic {
@@ -137,15 +152,17 @@ func (c *phaseCollector) handleMessage(now time.Time, topic string, payload []by
 		}
 		value, err := findNumber(payload, path)
 		if err != nil {
-			clear(c.receivedAt[:])
-			c.handleSample(Values{}, fmt.Errorf("a message on %s has no number for L%d: %w", topic, phase+1, err))
+			c.handleSample(Sample{Err: fmt.Errorf("a message on %s %w for L%d: %w", topic, errNoNumber, phase+1, err)})
 			return
 		}
-		c.values[phase], c.receivedAt[phase] = value, now
+		if slices.Contains(integerErrorCodes, value) {
+			value = math.NaN()
+		}
+		c.values[phase], c.receivedAt[phase], c.sentAfter[phase] = value, now, sentAfter
 	}
 	if !slices.ContainsFunc(c.receivedAt[:], func(at time.Time) bool { return now.Sub(at) > maxPhaseSkew }) {
 		clear(c.receivedAt[:])
-		c.handleSample(c.values, nil)
+		c.handleSample(Sample{Values: c.values, TakenAfter: slices.MinFunc(c.sentAfter[:], time.Time.Compare)})
 	}
 }
 
