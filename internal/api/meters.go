@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"math"
 	"net/http"
@@ -70,6 +71,7 @@ func (s *server) putBaseLoad(ctx context.Context, caller *wire.Token, input *put
 		return nil, err
 	}
 	reading := &wire.Reading{DepotId: input.ID, CircuitId: input.Circuit, Amps: body.Amps, Watts: body.Watts, IncludesChargers: body.IncludesChargers}
+	reading.RoundingMilliamps = measureRounding(input.RawBody)
 	switch hasWatts := len(body.Watts) > 0; {
 	case hasWatts && body.PowerFactorPercent != nil:
 		reading.PowerFactorPercent = *body.PowerFactorPercent
@@ -92,6 +94,18 @@ func (s *server) putBaseLoad(ctx context.Context, caller *wire.Token, input *put
 		return nil, err
 	}
 	return &putBaseLoadOutput{s.formatStoreTime(), result.Body}, nil
+}
+
+// measureRounding returns the wire.Reading.RoundingMilliamps of a valid readingBody.
+func measureRounding(rawBody []byte) (milliamps int32) {
+	var exact client.Reading
+	if json.Unmarshal(rawBody, &exact) != nil {
+		return 0
+	}
+	for _, amps := range exact.Amps {
+		milliamps += int32(math.Round((math.Ceil(amps) - amps) * 1000))
+	}
+	return milliamps
 }
 
 // setReadingDeadline takes the caller's deadline, or 0. It refuses a late reading itself, so that no owner remembers that.

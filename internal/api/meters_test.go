@@ -73,3 +73,9 @@ func TestAbandonedReadingIsRefusedWhenAProxyDeliversIt(t *testing.T) {
 	assert.Equal(t, http.StatusConflict, response.StatusCode)
 	assert.Equal(t, revision, f.store.getRevision())
 }
+
+func TestRoundingOfAReadingIsMeasured(t *testing.T) {
+	t.Parallel()
+	assert.EqualValues(t, 800+500, measureRounding([]byte(`{"amps": [0.2, -9.5, 7], "sequence": 3}`)))
+	assert.Zero(t, measureRounding([]byte(`{"watts": [0.2, 1, 1]}`)))
+}

@@ -36,8 +36,8 @@ type Reading struct {
 type BaseLoad struct {
 	// Amps has L1, L2 and L3.
 	Amps []int32 `json:"amps"`
-	// NetWatts is the measured power of all phases. It is set if Amps has the margin of a reading in watts, or omits an export.
-	NetWatts *int64 `json:"net_watts,omitempty" doc:"The measured power of all phases, negative for an export. It is set if amps has the margin of a reading in watts, or omits an export."`
+	// NetWatts is the measured power of all phases. It is set if Amps is rounded, has the margin of a reading in watts, or omits an export.
+	NetWatts *int64 `json:"net_watts,omitempty" doc:"The measured power of all phases, negative for an export. It is set if amps is rounded, has the margin of a reading in watts, or omits an export."`
 	// MaxAmps counts without readings. It includes the circuits below.
 	MaxAmps int32 `json:"max_amps"`
 	// Source is "maximum" for a circuit without a meter of its own.

@@ -86,6 +86,18 @@ func (c *ConfigSummary) ResolveNetWatts(reading *wire.Reading) *int64 {
 	return nil
 }
 
+// ResolveUnroundedWatts is ResolveNetWatts without the power that rounding has added to the reading's amperes.
+func (c *ConfigSummary) ResolveUnroundedWatts(reading *wire.Reading) *int64 {
+	netWatts, roundingWatts := c.ResolveNetWatts(reading), int64(reading.RoundingMilliamps)*int64(c.voltage)/1000
+	switch {
+	case roundingWatts == 0:
+		return netWatts
+	case netWatts == nil:
+		return new(reading.SumWatts(c.voltage) - roundingWatts)
+	}
+	return new(*netWatts - roundingWatts)
+}
+
 // ListReadingsExcept returns a copy, because snapshots and updates share d.readings.
 func (d *Depot) ListReadingsExcept(isExcluded func(*wire.Reading) bool) []*wire.Reading {
 	return slices.DeleteFunc(slices.Clone(d.Readings), isExcluded)

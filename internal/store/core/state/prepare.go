@@ -81,9 +81,9 @@ func encodeChange(buffer []byte, write *wire.Write) ([]byte, error) {
 	if edit := write.GetTopology(); edit != nil {
 		change.Change = &wire.Write_Topology{Topology: migrate.ConvertToHashedForm(edit)}
 	}
-	if reading := write.GetReading(); reading.GetEstimate() != nil || reading.GetDeadlineMicros() != 0 { // Each transmission of a request gets its own.
+	if reading := write.GetReading(); reading != nil { // These may differ between the api nodes that get a request.
 		reading = reading.CloneVT()
-		reading.Estimate, reading.DeadlineMicros, change.Change = nil, 0, &wire.Write_Reading{Reading: reading}
+		reading.Estimate, reading.DeadlineMicros, reading.RoundingMilliamps, change.Change = nil, 0, 0, &wire.Write_Reading{Reading: reading}
 	}
 	return proto.MarshalOptions{Deterministic: true}.Marshal(change)
 }

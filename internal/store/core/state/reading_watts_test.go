@@ -90,3 +90,18 @@ func TestSlowMetersReadingIsRepeatedForItsPeriod(t *testing.T) {
 	h.advanceTime(wire.ReadingDuration)
 	assert.Equal(t, ended, h.getLatestReading().Revision, "a reading that has ended in an outage")
 }
+
+func TestPowerOfAReadingOmitsItsRounding(t *testing.T) {
+	h := newMeteredHarness(t)
+	saveReading := func(estimate *wire.BaseLoadEstimate) int64 {
+		write := newBaseLoadReading(1, 1, 1)
+		reading := write.GetReading()
+		reading.RoundingMilliamps, reading.IncludesChargers, reading.Estimate = 2400, estimate != nil, estimate
+		h.requireSaved(write)
+		return h.getLatestReading().ResolveNetWatts(230)
+	}
+	assert.EqualValues(t, 138, saveReading(nil), "0.2 A on each phase")
+	assert.EqualValues(t, 138, saveReading(&wire.BaseLoadEstimate{Amps: []int32{1, 1, 1}, NetWatts: 690}))
+	h.downgradeToVersion5()
+	assert.EqualValues(t, 690, saveReading(nil))
+}

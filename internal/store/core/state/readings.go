@@ -47,6 +47,9 @@ func (s *State) saveReading(write *wire.Write, caller *wire.Token, reading *wire
 		// A token from before a restore may have been revoked since, so its readings free nothing.
 		IsStale: reading.IsStale || s.recovery.Restricts(caller.Id),
 	}
+	if !s.isReplaying(migrate.RoundedReadingPower) {
+		saved.NetWatts = target.Summary.ResolveUnroundedWatts(reading)
+	}
 	var latest *wire.Reading
 	if index := slices.IndexFunc(target.Readings, isReplaced); index >= 0 {
 		latest = target.Readings[index]
