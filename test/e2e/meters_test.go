@@ -231,6 +231,8 @@ func TestDashboardShowsTheBaseLoad(t *testing.T) {
 	b.click(getRowSelector("depots", "north") + " a")
 	b.waitForText("#circuits", "12 / 12 / 12 assumed")
 	c.runCLI("meter report north transformer 2 7.5 20")
+	b.waitForText("#circuits", "2 / 8 / 20 counted, 6.8 kW measured")
+	c.runCLI("meter report north transformer 2 8 20")
 	b.waitForText("#circuits", "2 / 8 / 20 measured")
 	b.waitForText("#circuits", "Base load (A)")
 	b.waitForText("#circuits", "stale reading")
