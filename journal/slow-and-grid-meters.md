@@ -63,4 +63,6 @@ What remains:
 - A load above the stated maximum follows the present samples downwards. Holding it for a window would let one wrong reading become the observed maximum.
 - In watts, the test for an overload uses the nominal voltage. At 90% each increase would pass for an overload until its samples arrive, and be undone. An overload within that margin that unused limits hide waits for the window.
 
-The cost is time. The first window begins 6 s after the first reading, or a period later with a slow meter. A reading just after an increase proves less, so the unit test's fall from 300 A to 10 A frees its last 50 A after 75 s instead of 45 s.
+Firmware that reports its power without its current proves about 30% less on three phases, since the voltage may be high and the phases unequal.
+
+The other cost is time. The first window begins 6 s after the first reading, or a period later with a slow meter. A reading just after an increase proves less, so the unit test's fall from 300 A to 10 A frees its last 50 A after 75 s instead of 45 s.

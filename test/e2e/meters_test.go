@@ -245,9 +245,17 @@ func TestGridMeterFreesWhatTheChargersDoNotDraw(t *testing.T) {
 		c.patchCharger(id, object{"demand_max_amps": maxAmps, "vehicle_id": id})
 	}
 	c.waitForLimits(limits{"a": 12, "b": 12})
+	measureChargers := func() (sumAmps int32) { // Power alone leaves the voltage unknown.
+		for _, id := range []string{"a", "b"} {
+			amps := c.getCharger(id).ActiveAmps
+			c.patchCharger(id, object{"measured_amps": amps})
+			sumAmps += amps
+		}
+		return sumAmps
+	}
 	report := func(baseLoadAmps int32, expected limits) {
 		waitUntil(t, func() error {
-			amps := baseLoadAmps + c.getCharger("a").ActiveAmps + c.getCharger("b").ActiveAmps
+			amps := baseLoadAmps + measureChargers()
 			c.runCLI(fmt.Sprintf("meter report north main %[1]d %[1]d %[1]d --includes-chargers", amps))
 			time.Sleep(200 * time.Millisecond)
 			return c.checkLimits(expected)
@@ -255,6 +263,7 @@ func TestGridMeterFreesWhatTheChargersDoNotDraw(t *testing.T) {
 	}
 	report(10, limits{"a": 27, "b": 27})
 	c.waitForOutput("status north", `main +10 A +10 A +10 A +40 A`)
+	measureChargers()
 	waitUntil(t, func() error { // The chargers' next samples show their new limits.
 		c.runCLI("meter report north main 64 64 64 --includes-chargers")
 		if output, _ := c.newCLICommand("meter report north main 10 10 10 --includes-chargers --dry-run").CombinedOutput(); !strings.Contains(string(output), "the 54 A that the chargers draw") {

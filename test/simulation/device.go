@@ -273,7 +273,9 @@ func (d *device) sendStatus(status *chargerpb.Status) {
 	}
 	if status.SupportsSteps = !d.lacksSteps; d.HasOverdraw && d.now >= d.nextSampleAt {
 		d.nextSampleAt = d.now + d.sampleInterval
-		status.MeasuredAmps = new(d.measureCurrent())
+		if !d.omitsCurrent {
+			status.MeasuredAmps = new(d.measureCurrent())
+		}
 		d.addPower(d, status)
 	}
 	selected, willArrive := [2]bool{charger.PathConnection: true}, false

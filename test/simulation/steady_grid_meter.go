@@ -31,6 +31,7 @@ type gridSampling struct {
 	sampleInterval, nextSampleAt time.Duration
 	taperAmps                    int32
 	taperedUntil                 time.Duration
+	omitsCurrent                 bool
 	usesTwoPhases                bool
 }
 
@@ -78,6 +79,7 @@ func (w *world) runSteadyGridMeter() {
 	w.gridMeter = g
 	for _, d := range w.devices {
 		d.sampleInterval, d.usesTwoPhases = drawOne(w.scheduler, 0, 0, 0, 8*time.Second, time.Minute, 140*time.Second), w.drawBool(0.2)
+		d.omitsCurrent = w.drawBool(0.2)
 	}
 	w.schedulePeriodic(gridMeasurementPeriod, nil, func() { g.measurements = append(g.measurements, w.measureGrid()) })
 	meanInterval := drawOne(w.scheduler, time.Second, 5*time.Second, 20*time.Second)
