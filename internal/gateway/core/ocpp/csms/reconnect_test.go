@@ -192,3 +192,21 @@ func TestKnownFaultOfAnErrorForARepetitionByTheCharger(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "an error changes the id of a charger's repetition", "the copies have the ids", failure)
 }
+
+func TestKnownFaultOfACopyThatIsRelayedWhileTheOutboxIsUnreachable(t *testing.T) {
+	w := newWorld(t)
+	g := w.connect(codec.Version16)
+	w.store.SetFault(recordtest.Unreachable)
+	w.reactOnce(closesConnection)
+	w.send(g, "StopTransaction", `{"transactionId":5}`)
+	w.advance(10 * time.Second)
+	w.store.SetFault(recordtest.NoFault)
+	w.advance(time.Minute)
+	require.Len(t, w.accepted, 2)
+	require.Equal(t, w.accepted[0].ID, w.accepted[1].ID)
+	var failure error
+	if count := w.countMessages(duplicates); count != 1 {
+		failure = fmt.Errorf("the outbox has marked %d messages", count)
+	}
+	knownbug.ExpectFailure(t, "a directly relayed copy is not marked", "has marked 0 messages", failure)
+}
