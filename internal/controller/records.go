@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync"
@@ -22,11 +23,14 @@ const (
 	collectionSlotCount = 20
 	// firstCollectionDelay keeps an epoch's first reports, which have every charger, out of its takeover.
 	firstCollectionDelay = time.Second
-	// finalReportTimeout bounds the attempts to save the reports of an epoch that has ended.
-	finalReportTimeout = time.Minute
+	// maxEndedBytes bounds the encoded reports of ended epochs that wait for the record store.
+	maxEndedBytes = 128 << 20
+	// formerOwnerDelay is how long an epoch's first events wait after an outage of the record store. The
+	// former owners repeat theirs in that time, and those would otherwise follow newer states and become a gap.
+	formerOwnerDelay = 2 * accounting.CollectionPeriod
 	// peakPeriod is how old the peak of a billing period may be in a plan.
 	peakPeriod = 5 * time.Minute
-	// exitReportTimeout bounds them when the process stops. The record store may hold each of four batches for 40 ms.
+	// exitReportTimeout bounds the attempts to save reports when the process stops. The record store may hold each of four batches for 40 ms.
 	exitReportTimeout = 700 * time.Millisecond
 )
 
@@ -43,14 +47,19 @@ type recordReporter struct {
 	store      RecordStore
 	senders    sync.WaitGroup
 	epochs     map[*depot]*epochReports
+	endedBytes atomic.Int64
 }
 
 // epochReports belongs to the goroutine of recordReporter.run.
 type epochReports struct {
 	tracker   events.Tracker
 	collectAt time.Duration
+	// header is the latest of Reconciler.ObserveStates.
+	header *wire.EventReport
 	// saved is closed once the latest reports are saved or given up. Those of one epoch are sent in order.
 	saved chan struct{}
+	// followsOutage is set if the first report had to be repeated. Only the senders use it.
+	followsOutage bool
 	// peakDueAt is the instant of the next query of the peak. The query sets it too.
 	peakDueAt atomic.Int64
 }
@@ -82,7 +91,7 @@ func (r *recordReporter) run(ctx context.Context) {
 		}
 		for _, ended := range r.controller.takeEndedEpochs() {
 			if ended.reconciler != nil {
-				r.sendReports(sendContext, ended.depot, ended.reconciler.CollectEnergy(r.controller.readInstant(), accounting.Final), nil)
+				r.sendFinalReports(sendContext, ended)
 			}
 			delete(r.epochs, ended.depot)
 		}
@@ -103,15 +112,15 @@ func (r *recordReporter) collectReports(ctx context.Context, d *depot, mode acco
 	if mode == accounting.Periodic && epoch.isSending() {
 		mode = accounting.Deferred
 	}
-	var energy *wire.EnergyReport
-	var header, changes *wire.EventReport
+	var energy []*wire.EnergyReport
+	var header *wire.EventReport
 	var capView *report.View
 	if d.deadline.Load() <= int64(r.controller.readClock()) { // Its latest events still await their step.
 		r.controller.stepDepot(d)
 		r.controller.flushOutput()
 	}
 	d.useReconciler(func(current *reconciler.Reconciler) {
-		energy = current.CollectEnergy(r.controller.readInstant(), mode)
+		energy = r.collectEnergy(current, mode)
 		header, capView = current.ObserveStates(r.controller.readInstant(), &epoch.tracker)
 		if now := r.controller.readInstant(); mode == accounting.Periodic && int64(now) >= epoch.peakDueAt.Load() {
 			r.queryPeak(ctx, d, epoch, current.BuildPeakQuery(now))
@@ -120,12 +129,57 @@ func (r *recordReporter) collectReports(ctx context.Context, d *depot, mode acco
 	if capView != nil {
 		_ = r.observeCaps(&epoch.tracker, unit.StoreTime(header.UnixMicros), capView) // The panic is logged.
 	}
-	if header != nil && mode != accounting.Deferred {
-		if changes = epoch.tracker.TakeReport(); changes != nil {
-			header.Number, header.Events, changes = changes.Number, changes.Events, header
+	if epoch.header = cmp.Or(header, epoch.header); mode != accounting.Deferred {
+		r.sendReports(ctx, d, energy, epoch.takeEvents(mode), func() {})
+	}
+}
+
+func (r *recordReporter) collectEnergy(source *reconciler.Reconciler, mode accounting.Mode) (reports []*wire.EnergyReport) {
+	for {
+		report := source.CollectEnergy(r.controller.readInstant(), mode)
+		if report == nil {
+			return reports
+		}
+		if reports = append(reports, report); !source.HasEnergyBacklog() {
+			return reports
 		}
 	}
-	r.sendReports(ctx, d, energy, changes)
+}
+
+// takeEvents empties the tracker's queue.
+func (e *epochReports) takeEvents(mode accounting.Mode) (reports []*wire.EventReport) {
+	if e.header == nil {
+		return nil
+	}
+	for report := e.tracker.TakeReport(); report != nil; report = e.tracker.TakeReport() {
+		reports = append(reports, report)
+	}
+	if mode == accounting.Final {
+		reports = append(reports, e.tracker.TakeFinalReport())
+	}
+	for _, report := range reports {
+		report.DepotId, report.Epoch, report.UnixMicros, report.Labels = e.header.DepotId, e.header.Epoch, e.header.UnixMicros, e.header.Labels
+	}
+	return reports
+}
+
+// sendFinalReports sends all that an ended epoch has left, for as long as the process runs.
+func (r *recordReporter) sendFinalReports(ctx context.Context, ended endedEpoch) {
+	energy, changes := r.collectEnergy(ended.reconciler, accounting.Final), r.getEpoch(ended.depot).takeEvents(accounting.Final)
+	sizeBytes := sumSizes(energy) + sumSizes(changes)
+	if r.endedBytes.Load()+sizeBytes > maxEndedBytes {
+		r.controller.config.Node.Logger.Error("dropping the last readings and events of an epoch, since too many wait for the record store", "depot", ended.depot.id, "max_bytes", maxEndedBytes)
+		return
+	}
+	r.endedBytes.Add(sizeBytes)
+	r.sendReports(ctx, ended.depot, energy, changes, func() { r.endedBytes.Add(-sizeBytes) })
+}
+
+func sumSizes[Report interface{ SizeVT() int }](reports []Report) (sizeBytes int64) {
+	for _, report := range reports {
+		sizeBytes += int64(report.SizeVT())
+	}
+	return sizeBytes
 }
 
 // queryPeak does nothing if query is nil. After a failure, the next collection repeats it.
@@ -149,9 +203,9 @@ func (r *recordReporter) observeCaps(tracker *events.Tracker, storeTime unit.Sto
 	return nil
 }
 
-// sendReports skips a report that is nil.
-func (r *recordReporter) sendReports(ctx context.Context, d *depot, energy *wire.EnergyReport, changes *wire.EventReport) {
-	if energy == nil && changes == nil {
+// sendReports calls release once the reports are saved or given up.
+func (r *recordReporter) sendReports(ctx context.Context, d *depot, energy []*wire.EnergyReport, changes []*wire.EventReport, release func()) {
+	if len(energy)+len(changes) == 0 {
 		return
 	}
 	epoch, saved := r.getEpoch(d), make(chan struct{})
@@ -159,30 +213,38 @@ func (r *recordReporter) sendReports(ctx context.Context, d *depot, energy *wire
 	epoch.saved = saved
 	r.senders.Go(func() {
 		defer close(saved)
+		defer release()
 		if previous != nil {
 			<-previous
+		} else if len(energy) > 0 { // Energy may come in any order, so it finds out whether the record store is available.
+			startedAt := time.Now()
+			epoch.followsOutage = r.retryReport(ctx, d, func() error { return r.store.ReportEnergy(ctx, energy[0]) })
+			if energy = energy[1:]; time.Since(startedAt) >= accounting.CollectionPeriod {
+				_ = wait.Sleep(ctx, formerOwnerDelay)
+			}
 		}
-		if changes != nil {
-			r.retryReport(ctx, d, func() error { return r.store.ReportEvents(ctx, changes) })
+		for _, report := range changes {
+			report.FollowsOutage = epoch.followsOutage && report.Number == 1
+			r.retryReport(ctx, d, func() error { return r.store.ReportEvents(ctx, report) })
 		}
-		if energy != nil {
-			r.retryReport(ctx, d, func() error { return r.store.ReportEnergy(ctx, energy) })
+		for _, report := range energy {
+			r.retryReport(ctx, d, func() error { return r.store.ReportEnergy(ctx, report) })
 		}
 	})
 }
 
-func (r *recordReporter) retryReport(ctx context.Context, d *depot, send func() error) {
-	for ownedAt := time.Now(); ctx.Err() == nil && time.Since(ownedAt) < finalReportTimeout; _ = wait.Sleep(ctx, accounting.CollectionPeriod) {
+func (r *recordReporter) retryReport(ctx context.Context, d *depot, send func() error) (hasRetried bool) {
+	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, accounting.CollectionPeriod) {
 		switch err := send(); {
 		case err == nil:
-			return
+			return hasRetried
 		case !recordclient.IsTransient(err):
 			r.controller.config.Node.Logger.Error("the record store refuses a report", "depot", d.id, "error", err)
-			return
-		case r.controller.getDepot(d.id) == d:
-			ownedAt = time.Now()
+			return hasRetried
 		}
+		hasRetried = true
 	}
+	return hasRetried
 }
 
 // endedEpoch has a reconciler that nothing else uses any more, or nil if it ended before it had one.

@@ -65,6 +65,10 @@ func (c recordControl) GetRetentionUnixMicros() int64 {
 	return readState(c.machine, (*state.State).GetRetentionUnixMicros)
 }
 
+func (c recordControl) IsRemoved(depotID, chargerID string, epoch uint64, unixMicros int64) bool {
+	return readState(c.machine, func(s *state.State) bool { return s.IsRemoved(depotID, chargerID, epoch, unixMicros) })
+}
+
 func (c recordControl) CommitGroupChange(ctx context.Context, leaderTerm uint64, change *wire.RecordGroupChange) error {
 	term, _ := c.machine.getTerm()
 	if term == nil || term.number != leaderTerm {

@@ -114,6 +114,10 @@ func (m *member) GetStatus() replica.Status {
 	return status
 }
 
+func (*member) IsRemoved(depotID, chargerID string, _ uint64, _ int64) bool {
+	return depotID == "removed" || chargerID == "removed"
+}
+
 func (*member) GetClusterVersion() uint32 { return wire.Version }
 
 func (*member) GetRetentionUnixMicros() int64 { return time.Now().UnixMicro() }

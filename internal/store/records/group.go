@@ -89,6 +89,7 @@ func (g *group) run(onOpen func()) {
 	g.goroutines.Go(g.followMembership)
 	g.goroutines.Go(g.scrubPeriodically)
 	g.goroutines.Go(g.purgePeriodically)
+	g.goroutines.Go(g.findRemovalsPeriodically)
 	g.fail(g.replica.Run(g.ctx))
 	g.goroutines.Wait()
 }

@@ -88,9 +88,8 @@ func (t *leaderTerm) submitCommands(stream clientStream, commands []*wire.Record
 	if stream.number < t.streamNumbers[stream.clientID] {
 		return errStreamReplaced
 	}
-	now := time.Now()
 	t.streamNumbers[stream.clientID] = stream.number
-	t.leases.RenewLease(stream.clientID, now)
+	t.leases.RenewLease(stream.clientID, time.Now())
 	if isClosing {
 		defer t.leases.EndLease(stream.clientID)
 	}
@@ -98,6 +97,12 @@ func (t *leaderTerm) submitCommands(stream clientStream, commands []*wire.Record
 		handleResults(nil)
 		return nil
 	}
+	return t.proposeCommands(commands, clusterVersion, retentionMicros, handleResults)
+}
+
+// proposeCommands requires t.mutex.
+func (t *leaderTerm) proposeCommands(commands []*wire.RecordCommand, clusterVersion uint32, retentionMicros int64, handleResults func([]*wire.RecordResult)) error {
+	now := time.Now()
 	t.formatVersion = recordstate.SelectFormatVersion(t.formatVersion, clusterVersion)
 	entry := &wire.RecordEntry{
 		FormatVersion: t.formatVersion, Term: t.number, Number: t.entryCount + 1, UnixMicros: now.UnixMicro(),

@@ -53,6 +53,8 @@ type Control interface {
 	HasMigratedBilling() bool
 	// LocateCharger reports whether the depot depotID has the charger in the local state, or else whether another does.
 	LocateCharger(chargerID, depotID string) (isInDepot, isElsewhere bool)
+	// IsRemoved is state.State.IsRemoved of the local state.
+	IsRemoved(depotID, chargerID string, epoch uint64, unixMicros int64) bool
 	// GetPosition returns the revision of the local state, and the time.
 	GetPosition() (revision uint64, unixMicros int64)
 }

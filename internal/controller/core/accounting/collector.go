@@ -3,6 +3,7 @@
 package accounting
 
 import (
+	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -20,12 +21,16 @@ const (
 type Collector struct {
 	// chargers is indexed by Charger.Handle.
 	chargers []charger
+	// removed has the unreported readings of ended handles, oldest first.
+	removed []removedChargers
 	// origin is the store's time at the instant 0, as of the latest call of Collect.
 	origin unit.StoreTime
 	// hasBoundary is set while the start or end of a session has not been reported.
 	hasBoundary bool
 	// hasBacklog is set if the latest report was full.
 	hasBacklog bool
+	// hasReported is set by the first report of the present chargers.
+	hasReported bool
 
 	meteredWh   int64
 	reportCount uint64
@@ -47,10 +52,31 @@ type charger struct {
 	maxWatts uint32
 	// identifiesSessions is set once a Status has had connectors.
 	identifiesSessions bool
-	// bootID and clock are those of the newest Status.
-	bootID     uint64
-	clock      int64
-	connectors []connector
+	connectors         []connector
+}
+
+// removedChargers were last in the claim with epoch. Under a later one, their readings
+// would outrank the newer ones of the charger's next handle, here or in another depot.
+type removedChargers struct {
+	epoch    uint64
+	chargers []charger
+}
+
+// RemoveCharger ends a handle that was last in the claim with epoch.
+func (c *Collector) RemoveCharger(handle int, epoch uint64) {
+	if handle >= len(c.chargers) {
+		return
+	}
+	removed := c.chargers[handle]
+	c.chargers[handle] = charger{}
+	if !slices.ContainsFunc(removed.connectors, func(target connector) bool { return target.needsReport || len(target.queued) > 0 }) {
+		return
+	}
+	if count := len(c.removed); count == 0 || c.removed[count-1].epoch != epoch {
+		c.removed = append(c.removed, removedChargers{epoch: epoch})
+	}
+	latest := &c.removed[len(c.removed)-1]
+	latest.chargers = append(latest.chargers, removed)
 }
 
 // GetMeteredWh returns the energy since each connector's first reading. It is for metrics, which tolerate its reset.
@@ -58,21 +84,13 @@ func (c *Collector) GetMeteredWh() int64 {
 	return c.meteredWh
 }
 
-// RecordStatus takes a Status that was received at now. findVehicle returns the id for a Session.VehicleKey, or "".
+// RecordStatus takes a current Status, as in delivery.Observation, that was received at now. findVehicle returns the id for a Session.VehicleKey, or "".
 func (c *Collector) RecordStatus(now unit.Instant, source Charger, status *chargerpb.Status, findVehicle func(key []byte) string) {
 	for len(c.chargers) <= source.Handle {
 		c.chargers = append(c.chargers, charger{})
 	}
 	sender := &c.chargers[source.Handle]
-	isOutdated := status.BootId < sender.bootID || status.BootId == sender.bootID && status.Clock <= sender.clock
 	sender.id, sender.maxWatts = source.ID, max(source.MaxWatts, 1)
-	if !isOutdated {
-		sender.bootID, sender.clock = status.BootId, status.Clock
-	}
-	// The boot id and clock of an OCPP charger are those of its connection, and its sessions need no order.
-	if isOutdated && status.Ocpp == nil {
-		return
-	}
 	if sender.identifiesSessions = sender.identifiesSessions || len(status.Connectors) > 0 || status.Ocpp != nil; !sender.identifiesSessions {
 		c.addReading(sender.getConnector(1), reading{start: unit.DistantPast, takenAt: now, energyWh: status.SessionEnergyWh, hasEnded: status.DemandMaxAmps == 0})
 	}

@@ -1,6 +1,7 @@
 package accounting
 
 import (
+	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/planning"
@@ -48,32 +49,43 @@ func (c *Collector) convertInstant(instant unit.Instant) int64 {
 	return int64(c.origin.Add(time.Duration(instant)))
 }
 
-// Collect returns nil, or a report that still lacks the depot's id, epoch, context and prices.
+// Collect returns nil, or a report that still lacks the depot's id, context and prices. It has an epoch only if it is of removed chargers.
 func (c *Collector) Collect(sample Sample, mode Mode) *wire.EnergyReport {
 	now := sample.Now
 	c.origin = sample.StoreTime.Add(-time.Duration(now))
 	c.addBaseLoad(sample)
-	isDue := c.reportCount == 0 || c.hasBoundary || c.hasBacklog || now.Sub(c.reportedAt) >= reportPeriod
+	isDue := !c.hasReported || len(c.removed) > 0 || c.hasBoundary || c.hasBacklog || now.Sub(c.reportedAt) >= reportPeriod
 	if mode == Deferred || mode == Periodic && !isDue {
 		return nil
 	}
 	c.reportCount++
 	report := &wire.EnergyReport{Number: c.reportCount, UnixMicros: int64(sample.StoreTime)}
+	if len(c.removed) > 0 {
+		if report.Epoch, c.hasBacklog = c.removed[0].epoch, true; !c.takeReadings(report, c.removed[0].chargers, true) {
+			c.removed = slices.Delete(c.removed, 0, 1)
+		}
+		return report
+	}
 	for _, sum := range c.baseLoads {
 		if sum.IntervalStart <= report.UnixMicros { // The store's clock may have been set back.
 			report.BaseLoads = append(report.BaseLoads, sum)
 		}
 	}
-	isPeriodic := mode == Final || c.reportCount == 1 || now.Sub(c.reportedAt) >= reportPeriod
+	isPeriodic := mode == Final || !c.hasReported || now.Sub(c.reportedAt) >= reportPeriod
 	if isPeriodic {
 		c.reportedAt = now
 	}
-	if c.reportCount == 1 {
+	if !c.hasReported {
 		c.reportedAt = now.Add(-time.Duration(sample.DepotHash) * time.Millisecond % reportPeriod)
 	}
-	c.baseLoads, c.hasBoundary, c.hasBacklog = nil, false, false
-	c.takeReadings(report, isPeriodic)
+	c.baseLoads, c.hasBoundary, c.hasReported = nil, false, true
+	c.hasBacklog = c.takeReadings(report, c.chargers, isPeriodic)
 	return report
+}
+
+// HasBacklog reports whether the latest report has left readings that are due.
+func (c *Collector) HasBacklog() bool {
+	return c.hasBacklog
 }
 
 // AddPrices gives a report with readings the prices of the last priceDuration. tariff may be nil.
@@ -89,10 +101,10 @@ func AddPrices(report *wire.EnergyReport, tariff *wire.Tariff, location *time.Lo
 }
 
 // takeReadings takes the queued readings, and with includesLatest also the newest of each running session.
-func (c *Collector) takeReadings(report *wire.EnergyReport, includesLatest bool) {
+func (c *Collector) takeReadings(report *wire.EnergyReport, chargers []charger, includesLatest bool) (isFull bool) {
 	readingCount := 0
-	for chargerIndex := range c.chargers {
-		source := &c.chargers[chargerIndex]
+	for chargerIndex := range chargers {
+		source := &chargers[chargerIndex]
 		for index := range source.connectors {
 			target := &source.connectors[index]
 			if includesLatest {
@@ -102,7 +114,7 @@ func (c *Collector) takeReadings(report *wire.EnergyReport, includesLatest bool)
 				continue
 			}
 			if readingCount += len(target.queued); readingCount > maxReadingCount {
-				c.hasBacklog = true
+				isFull = true
 				continue
 			}
 			readings := &wire.ConnectorReadings{ChargerId: source.id, ConnectorId: target.id, MaxWatts: source.maxWatts}
@@ -117,6 +129,7 @@ func (c *Collector) takeReadings(report *wire.EnergyReport, includesLatest bool)
 			report.Connectors, target.queued = append(report.Connectors, readings), nil
 		}
 	}
+	return isFull
 }
 
 func (c *Collector) encodeReading(source reading, maxUnixMicros int64) *wire.SessionReading {

@@ -62,8 +62,9 @@ func (n *native) HandleStatus(now unit.Instant, route Route, status *chargerpb.S
 	if n.speaksOtherProtocol = status.Ocpp != nil; n.speaksOtherProtocol {
 		return observation
 	}
-	wasFenced, previousAmps := n.Authority.IsFenced(), n.Authority.GetAccount().GetStandingLimit()
+	wasFenced, previousAmps, previous := n.Authority.IsFenced(), n.Authority.GetAccount().GetStandingLimit(), n.anchors.newest
 	observation.NeedsService = n.readLimits(now, route, status)
+	observation.IsCurrent = n.Authority.IsFenced() && previous.isBefore(n.anchors.newest)
 	observation.Sample, observation.HasSample = n.readSample(now, status, previousAmps)
 	if !wasFenced && n.Authority.IsFenced() {
 		observation.Stop = n.readStop(status)

@@ -11,6 +11,9 @@ import (
 type Observation struct {
 	// NeedsService is set if Machine.Serve is due.
 	NeedsService bool
+	// IsCurrent is set if the Status is newer than all that this owner has accepted. That of a
+	// native charger must also follow its fence, since a gateway gives a new owner a Status of any age.
+	IsCurrent bool
 	// Sample is valid if HasSample is set.
 	Sample    Sample
 	HasSample bool

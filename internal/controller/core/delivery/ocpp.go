@@ -148,7 +148,7 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 		o.Reported.LimitAmps, o.ReportedUntil = a.GetAccount().GetStandingLimit(), unit.DistantFuture
 	}
 	observation := o.readSample(now, previous)
-	observation.Stop = o.readStop()
+	observation.IsCurrent, observation.Stop = true, o.readStop()
 	o.updateTrust(now)
 	o.admission.isSendDue = true
 	isKnownIdle := status.Ocpp.Demand != chargerpb.OcppDemand_OCPP_DEMAND_UNKNOWN && !o.hasTransaction()

@@ -31,6 +31,8 @@ type Charger struct {
 	Connectors connectors.Reports
 	// HasDemand stands for Connectors if that is empty.
 	HasDemand bool
+	// AwaitsConnectors is set while a charger that reports connectors has not listed any to this owner.
+	AwaitsConnectors bool
 }
 
 // SetLayout precedes the calls of ObserveCharger in each round. It returns removed chargers to their normal states.
@@ -43,7 +45,7 @@ func (t *Tracker) SetLayout(storeTime unit.StoreTime, depot *layout.Layout) {
 		id := t.layout.Chargers[index].ID
 		if nextIndex, exists := depot.FindCharger(id); exists {
 			next[nextIndex] = states
-		} else if len(states.connectors) > 0 {
+		} else if len(states.connectors) > 0 || states.isFaulted {
 			t.queueState(wire.DepotEvent_KIND_FAULT, storeTime, Subject{ID: id}, State{})
 			t.endConnectors(storeTime, id, states.connectors, nil)
 		}
@@ -54,9 +56,12 @@ func (t *Tracker) SetLayout(storeTime unit.StoreTime, depot *layout.Layout) {
 // ObserveCharger reports the states that have changed, and the first time all of them. A charger that a round leaves out keeps its states.
 func (t *Tracker) ObserveCharger(storeTime unit.StoreTime, index int, charger Charger, findVehicleID func(vehicleKey []byte) string) {
 	known, id := &t.chargers[index], t.layout.Chargers[index].ID
-	if isFaulted := charger.Fault != ""; len(known.connectors) == 0 || isFaulted != known.isFaulted {
+	if isFaulted := charger.Fault != ""; len(known.connectors) == 0 && !charger.AwaitsConnectors || isFaulted != known.isFaulted {
 		known.isFaulted = isFaulted
 		t.queueState(wire.DepotEvent_KIND_FAULT, storeTime, Subject{ID: id}, newState("faulted", isFaulted, 0)).Text = charger.Fault
+	}
+	if charger.AwaitsConnectors {
+		return
 	}
 	current := make([]connectorStates, 0, 4)
 	for _, reported := range charger.Connectors {

@@ -53,3 +53,14 @@ func TestChargerStatesAreReportedOnceAndOutlastEdits(t *testing.T) {
 	tracker.SetLayout(1, newLayout("a"))
 	assertEvents("KIND_FAULT b/0=#0 ", "KIND_PLUG b/2=#0 ", "KIND_FAULT b/2=#0 ")
 }
+
+func TestChargerKeepsItsStatesUntilItListsItsConnectors(t *testing.T) {
+	var tracker Tracker
+	tracker.SetLayout(1, newLayout("a"))
+	tracker.ObserveCharger(1, 0, Charger{HasDemand: true, AwaitsConnectors: true}, nil)
+	assert.Empty(t, takeStates(&tracker))
+	for range 2 {
+		tracker.ObserveCharger(1, 0, Charger{Fault: "refuses", AwaitsConnectors: true}, nil)
+	}
+	assert.Equal(t, []string{"KIND_FAULT a=faulted"}, takeStates(&tracker))
+}

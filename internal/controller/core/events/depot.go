@@ -21,25 +21,31 @@ func (t *Tracker) ObserveCondition(storeTime unit.StoreTime, summary *wire.Depot
 	t.StartRound(wire.DepotEvent_KIND_CONDITION, storeTime).Observe(Subject{}, State{Name: condition})
 }
 
-// ObserveRisks takes a complete forecast.
-func (t *Tracker) ObserveRisks(storeTime unit.StoreTime, readiness *wire.DepotReadiness) {
-	round := t.StartRound(wire.DepotEvent_KIND_RISK, storeTime)
+// ObserveRisks takes a complete forecast. The vehicles in isUnconfirmed keep the states that an earlier owner has reported.
+func (t *Tracker) ObserveRisks(storeTime unit.StoreTime, readiness *wire.DepotReadiness, isUnconfirmed map[*wire.VehicleReadiness]bool) {
+	round, isComplete := t.StartRound(wire.DepotEvent_KIND_RISK, storeTime), len(isUnconfirmed) == 0
 	for _, vehicle := range readiness.Vehicles {
-		if vehicle.ShortfallWh == 0 {
-			continue
-		}
 		// A departure stays the same subject when its vehicle arrives.
 		subject := Subject{DepartureID: vehicle.DepartureId}
 		if vehicle.DepartureId == "" {
 			subject = Subject{ID: vehicle.ChargerId, ConnectorID: vehicle.ConnectorId}
 		}
-		if event := round.Observe(subject, State{Name: vehicle.ShortfallReason}); event != nil {
-			event.VehicleId, event.Text, event.ShortfallWh, event.DepartureUnixMicros = vehicle.VehicleId, vehicle.ShortfallReason, vehicle.ShortfallWh, vehicle.DepartureUnixMicros
-			event.PluggedChargerId = vehicle.ChargerId
+		switch {
+		case isUnconfirmed[vehicle]:
+			round.Retain(subject)
+		case vehicle.ShortfallWh != 0:
+			state := State{Name: vehicle.ShortfallReason, vehicleID: vehicle.VehicleId, chargerID: vehicle.ChargerId}
+			if event := round.Observe(subject, state); event != nil {
+				event.VehicleId, event.Text, event.ShortfallWh, event.DepartureUnixMicros = vehicle.VehicleId, vehicle.ShortfallReason, vehicle.ShortfallWh, vehicle.DepartureUnixMicros
+				event.PluggedChargerId = vehicle.ChargerId
+			}
+		case !isComplete && !round.isCompleted: // Nothing else would end a risk that an earlier owner has reported.
+			round.Observe(subject, State{})
 		}
 	}
-	round.Finish()
-	round.Complete()
+	if round.Finish(); isComplete {
+		round.Complete()
+	}
 }
 
 // HasPendingCaps reports whether the latest call of ObserveCaps has seen one that is not enforced.
@@ -57,7 +63,7 @@ func (t *Tracker) ObserveCaps(storeTime unit.StoreTime, view *report.View) {
 			continue
 		}
 		capCount++
-		subject, state := Subject{ID: rule.Id}, State{"enforced", rule.Version}
+		subject, state := Subject{ID: rule.Id}, State{Name: "enforced", Instance: rule.Version}
 		isEnforced, excessAmps := view.CheckActiveRule(rule)
 		if !isEnforced {
 			state.Name, pendingVersions[rule.Id] = "blocked", rule.Version

@@ -30,7 +30,12 @@ type Subject struct {
 type State struct {
 	Name     string
 	Instance uint64
+	// The store decides by these whether a risk is that of another vehicle.
+	vehicleID, chargerID string
 }
+
+// inheritedState stands for whatever an earlier owner has reported. It equals no observed state.
+var inheritedState = State{Name: "inherited"}
 
 type observation struct {
 	State
@@ -87,9 +92,12 @@ func (r *Round) Observe(subject Subject, state State) *wire.DepotEvent {
 
 // Retain keeps the state of a subject that cannot be judged in this round.
 func (r *Round) Retain(subject Subject) {
-	if previous, isKnown := r.states[subject]; isKnown {
-		r.Observe(subject, previous.State)
+	previous, isKnown := r.states[subject]
+	if !isKnown {
+		previous.State = inheritedState
+		r.states[subject] = previous
 	}
+	r.Observe(subject, previous.State)
 }
 
 // Finish returns the subjects that the round has left out to their normal state.
@@ -164,4 +172,10 @@ func (t *Tracker) TakeReport() *wire.EventReport {
 	report := &wire.EventReport{Number: t.reportCount, Events: t.queued[:count:count]}
 	t.queued = slices.Clone(t.queued[count:])
 	return report
+}
+
+// TakeFinalReport returns the report that ends the epoch. It follows a call of TakeReport that has returned nil.
+func (t *Tracker) TakeFinalReport() *wire.EventReport {
+	t.reportCount++
+	return &wire.EventReport{Number: t.reportCount, IsFinal: true}
 }

@@ -105,6 +105,11 @@ func (r *Reconciler) assignChargers(now unit.Instant, previous *layoutState, pre
 		r.observeProgress(index)
 		r.dirty.Add(index)
 	}
+	for _, c := range previous.chargers {
+		if r.handles[c.handle] == authority.NewCharger {
+			r.energy.RemoveCharger(int(c.handle), r.claim.Epoch)
+		}
+	}
 	for _, index := range previous.waiting.Indexes {
 		if next := r.handles[previous.chargers[index].handle]; next != authority.NewCharger {
 			r.waiting.Add(next)

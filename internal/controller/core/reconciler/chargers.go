@@ -131,7 +131,9 @@ func (r *Reconciler) HandleStatus(now unit.Instant, handle Handle, route deliver
 	if observation.NeedsService {
 		r.dirty.Add(index)
 	}
-	r.recordEnergy(now, index, status)
+	if observation.IsCurrent {
+		r.recordEnergy(now, index, status)
+	}
 	r.paceReportedIncrease(now, index)
 	r.observeStop(now, index, observation.Stop)
 	r.observeVehicle(now, index)

@@ -54,9 +54,14 @@ func (r *Reconciler) CollectEnergy(now unit.Instant, mode accounting.Mode) *wire
 	}
 	report := r.energy.Collect(sample, mode)
 	if report != nil {
-		report.DepotId, report.Epoch = r.depotID, r.GetClaim().Epoch
+		report.DepotId, report.Epoch = r.depotID, cmp.Or(report.Epoch, r.GetClaim().Epoch)
 		report.Context = &wire.DepotContext{TimeZone: cmp.Or(r.schedule.timeZone, "UTC"), Labels: r.labels}
 		accounting.AddPrices(report, r.charging.items.GetTariff(), r.getLocation())
 	}
 	return report
+}
+
+// HasEnergyBacklog reports whether the latest result of CollectEnergy has left readings that are due.
+func (r *Reconciler) HasEnergyBacklog() bool {
+	return r.energy.HasBacklog()
 }

@@ -43,6 +43,7 @@ func (r *Reconciler) ObserveStates(now unit.Instant, tracker *events.Tracker) (h
 		// A charger that has not answered this owner since its start, a reboot or an edit keeps its states.
 		if progress := r.chargers[index].progress; progress.Authority.IsFenced() {
 			charger := events.Charger{Connectors: progress.Connectors, HasDemand: progress.Demand.MaxAmps > 0 && !progress.Demand.IsDoubtful}
+			charger.AwaitsConnectors = r.layout.Chargers[index].OCPP != nil && len(progress.Connectors) == 0
 			if summary.FaultyCount > 0 {
 				charger.Fault = r.describeOwnFault(index)
 			}
@@ -50,7 +51,7 @@ func (r *Reconciler) ObserveStates(now unit.Instant, tracker *events.Tracker) (h
 		}
 	}
 	if readiness := r.GetReadiness(); readiness.PlanKind == roster.KindFull || readiness.PlanKind == roster.KindNone {
-		tracker.ObserveRisks(storeTime, readiness)
+		tracker.ObserveRisks(storeTime, readiness, r.charging.result.GetUnconfirmedVehicles())
 	}
 	w := r.capWatch
 	r.capWatch = capWatch{layout: r.layout, selection: r.selection}

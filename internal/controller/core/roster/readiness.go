@@ -72,6 +72,8 @@ func (d *depot) buildResult(plan *chargeplan.Plan, kind string) *Result {
 			}
 		}
 	}
+	result.isUnconfirmed = map[*wire.VehicleReadiness]bool{}
+	unidentifiedIndex := slices.IndexFunc(d.stays, func(s *stay) bool { return s.departure == nil && d.isUnconfirmed(s) })
 	for _, s := range d.stays {
 		v, steadyAmps := d.describeStay(s), unit.Amps(0)
 		if index, isPlanned := groupIndexes[s]; isPlanned {
@@ -79,6 +81,14 @@ func (d *depot) buildResult(plan *chargeplan.Plan, kind string) *Result {
 			d.addForecast(v, s, &d.groups[index], &plan.Vehicles[index])
 		} else {
 			addFinalState(v, s)
+		}
+		if d.isUnconfirmed(s) {
+			result.isUnconfirmed[v] = true
+		} else if unidentifiedIndex >= 0 && !s.isPlugged && !s.hasLeft && v.VehicleId != "" && s.arrival <= d.Now {
+			if result.isUnconfirmed[v] = true; v.State == StateShort {
+				v.State, v.ShortfallWh, v.ShortfallReason, v.ExpectedWh = StateUnknown, 0, "", v.DeliveredWh
+				v.Problem = fmt.Sprintf("it may be at charger %q, which has not reported its vehicle", d.Layout.Chargers[d.stays[unidentifiedIndex].charger].ID)
+			}
 		}
 		if readiness.Vehicles = append(readiness.Vehicles, v); v.State == StateShort {
 			readiness.ShortCount, readiness.ShortfallWh = readiness.ShortCount+1, readiness.ShortfallWh+v.ShortfallWh
@@ -99,6 +109,15 @@ func (d *depot) buildResult(plan *chargeplan.Plan, kind string) *Result {
 		})
 	}
 	return result
+}
+
+// isUnconfirmed reports whether only a demand shows the stay, since its charger has yet to list its vehicles to this owner.
+func (d *depot) isUnconfirmed(s *stay) bool {
+	if !s.isPlugged {
+		return false
+	}
+	c := &d.Chargers[s.charger]
+	return len(c.Connectors) == 0 && (!c.HasAnswered || d.Layout.Chargers[s.charger].OCPP != nil)
 }
 
 func (d *depot) addToCharger(c *ChargerResult, s *stay, v *wire.VehicleReadiness, steadyAmps unit.Amps) {

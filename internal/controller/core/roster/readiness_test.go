@@ -174,3 +174,13 @@ func TestPlanLeavesOutTheLatestOfTooManyExpectedVehicles(t *testing.T) {
 	assert.Equal(t, int32(212), readiness.VehicleCount)
 	assert.Contains(t, readiness.Problem, "from 2027-01-12T18:12:00Z on are left out")
 }
+
+func TestOverdueVehicleMayBeAtAChargerThatHasNotAnswered(t *testing.T) {
+	for hasAnswered, expectedState := range map[bool]string{false: roster.StateUnknown, true: roster.StateShort} {
+		f := newFixture(t, 48)
+		f.putDeparture("early", 1, 3, &wire.Departure{VehicleId: "van-1"})
+		f.chargers[0].HasAnswered, f.chargers[0].Demand.MaxAmps = hasAnswered, 16
+		vehicle := f.planDeparture("early")
+		assert.Equal(t, []any{expectedState, !hasAnswered}, []any{vehicle.State, f.result.GetUnconfirmedVehicles()[vehicle]})
+	}
+}

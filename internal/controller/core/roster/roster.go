@@ -61,7 +61,16 @@ type Result struct {
 	// Failure has the cause and the stack of a panic, after which the result is that of a simpler method.
 	Failure string
 
-	memory memory
+	memory        memory
+	isUnconfirmed map[*wire.VehicleReadiness]bool
+}
+
+// GetUnconfirmedVehicles returns the vehicles that are, or may be, at a charger that has not described its vehicle to this owner. r may be nil.
+func (r *Result) GetUnconfirmedVehicles() map[*wire.VehicleReadiness]bool {
+	if r == nil {
+		return nil
+	}
+	return r.isUnconfirmed
 }
 
 // ChargerResult is the part of a Result that concerns one charger.

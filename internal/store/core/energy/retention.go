@@ -55,9 +55,6 @@ func (t *table) updateRecord(day uint32, key []byte, record kv.Message, update f
 // commit deletes the oldest days above the limits, but never presentDay, and saves the usage.
 func (t *table) commit(presentDay uint32, maxDayCount int, maxBytes int64) error {
 	usage, sizeBytes := t.usage, int64(0)
-	if len(usage.Days) == 0 {
-		return nil
-	}
 	for _, dayBytes := range usage.SizeBytes {
 		sizeBytes += dayBytes
 	}
@@ -68,6 +65,13 @@ func (t *table) commit(presentDay uint32, maxDayCount int, maxBytes int64) error
 		sizeBytes -= usage.SizeBytes[0]
 		usage.FirstDay, usage.Days, usage.SizeBytes = usage.Days[0]+1, usage.Days[1:], usage.SizeBytes[1:]
 	}
-	_, err := kv.WriteMessage(t.store, []byte(usagePrefix+t.prefix), usage)
+	return t.saveUsage()
+}
+
+func (t *table) saveUsage() error {
+	if len(t.usage.Days) == 0 {
+		return nil
+	}
+	_, err := kv.WriteMessage(t.store, []byte(usagePrefix+t.prefix), t.usage)
 	return err
 }

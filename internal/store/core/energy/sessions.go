@@ -154,8 +154,10 @@ func (u *connectorUpdate) advanceSession(session *wire.SessionAccount, reading *
 	// A gateway with the handover of a backup may know less of the session than its record has.
 	reportsMissingEnd := reading.LacksFinalReading && !migrate.NoMissingEnds.AppliesTo(u.formatVersion)
 	isEndMissing := reportsMissingEnd && (!highest.HasEnded || riseWh >= 0)
-	// A session goes on after its end if its vehicle resumes.
-	highest.HasEnded = reading.HasEnded || highest.HasEnded && (u.isOvertaken || !isLatest)
+	keepsEnd := !migrate.ChangeableEndedSessions.AppliesTo(u.formatVersion)
+	// A session without an id goes on after its end if its vehicle resumes.
+	highest.HasEnded = reading.HasEnded || highest.HasEnded && (u.isOvertaken || !isLatest || keepsEnd && reading.SessionId != 0)
+	session.IsRemoved = false
 	if highest.StartRegisterWh == nil && reading.StartRegisterWh != nil {
 		highest.StartRegisterWh = new(*reading.StartRegisterWh)
 		if index := slices.Index(u.account.Sessions, session); index >= 0 && !session.IsSettled {
@@ -164,7 +166,11 @@ func (u *connectorUpdate) advanceSession(session *wire.SessionAccount, reading *
 	}
 	return u.updateRecord(session, func(record *wire.ChargingSession) {
 		addAmount(record.Amount, added)
-		record.LastUnixMicros, record.VehicleId = highest.UnixMicros, cmp.Or(reading.VehicleId, record.VehicleId)
+		// Each owner looks up the vehicles of the repeated sessions in its own registry. Only a late stop may still name one.
+		if !keepsEnd || !record.HasEnded || record.VehicleId == "" && riseWh > 0 {
+			record.VehicleId = cmp.Or(reading.VehicleId, record.VehicleId)
+		}
+		record.LastUnixMicros = highest.UnixMicros
 		record.HasEnded = highest.HasEnded || !isLatest
 		record.LacksFinalReading = !highest.HasEnded && !isLatest || isEndMissing || reportsMissingEnd && record.LacksFinalReading
 	})

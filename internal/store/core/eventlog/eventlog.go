@@ -21,6 +21,7 @@ import (
 
 // docs/data-formats.md lists the keys.
 const (
+	closedPrefix  = "vc"
 	depotPrefix   = "vd"
 	eventPrefix   = "ve"
 	formerPrefix  = "vf"
@@ -61,6 +62,7 @@ func Validate(report *wire.EventReport) error {
 // application is the state of one call of Apply.
 type application struct {
 	store            kv.Writer
+	formatVersion    uint32
 	report           *wire.EventReport
 	log              *wire.EventLog
 	takesLateReports bool
@@ -70,30 +72,68 @@ type application struct {
 
 // Apply applies a valid report of an entry with formatVersion. After an error, store may hold a part of it.
 func Apply(store kv.Writer, formatVersion uint32, retention Retention, report *wire.EventReport) error {
+	lacksEvents, err := checkPreviousEpoch(store, formatVersion, report)
+	if err != nil {
+		return err
+	}
 	order, err := reportorder.RecordReport(store, formatVersion, reportorder.Prefixes{Latest: depotPrefix, Former: formerPrefix}, report)
 	takesLateReports := !migrate.NoLateReports.AppliesTo(formatVersion)
 	if err != nil || order == reportorder.Repeated || order != reportorder.Latest && !takesLateReports {
 		return err
 	}
-	a := &application{store: store, report: report, log: &wire.EventLog{}, takesLateReports: takesLateReports, isLate: order != reportorder.Latest}
+	a := &application{store: store, formatVersion: formatVersion, report: report, log: &wire.EventLog{}, takesLateReports: takesLateReports, isLate: order != reportorder.Latest}
 	if _, err := kv.ReadMessage(store, []byte(logKey), a.log); err != nil {
 		return err
 	}
+	if lacksEvents {
+		if err := a.appendGap(); err != nil {
+			return err
+		}
+	}
 	if order == reportorder.Unknown { // It may have been applied.
-		a.hasDroppedChange = true
+		a.hasDroppedChange = len(report.Events) > 0
 	} else if err := a.applyEvents(); err != nil {
 		return err
 	}
 	if a.hasDroppedChange {
-		if err := a.appendEvent(&wire.DepotEvent{Kind: wire.DepotEvent_KIND_GAP, UnixMicros: report.UnixMicros}); err != nil {
+		if err := a.appendGap(); err != nil {
 			return err
 		}
 	}
-	if err := a.deleteOldest(retention); err != nil || a.log.Count == 0 {
+	if err := a.deleteOldest(retention); err != nil {
 		return err
 	}
-	_, err = kv.WriteMessage(store, []byte(logKey), a.log)
+	return a.saveLog()
+}
+
+// checkPreviousEpoch reports whether report starts an epoch after an outage of the record store, and the
+// previous owner has not sent its final report. It also saves the epoch of a final report.
+func checkPreviousEpoch(store kv.Writer, formatVersion uint32, report *wire.EventReport) (lacksEvents bool, err error) {
+	if !report.IsFinal && !report.FollowsOutage || migrate.UnnoticedEventLosses.AppliesTo(formatVersion) {
+		return false, nil
+	}
+	closedKey, latest, closed := []byte(closedPrefix+report.DepotId), &wire.DepotAccount{}, &wire.DepotAccount{}
+	if _, err := kv.ReadMessage(store, []byte(depotPrefix+report.DepotId), latest); err != nil {
+		return false, err
+	}
+	if _, err := kv.ReadMessage(store, closedKey, closed); err != nil {
+		return false, err
+	}
+	if report.IsFinal && report.Epoch > closed.Epoch {
+		_, err = kv.WriteMessage(store, closedKey, &wire.DepotAccount{Epoch: report.Epoch})
+	}
+	return report.FollowsOutage && closed.Epoch < latest.Epoch && latest.Epoch < report.Epoch, err
+}
+
+func (a *application) saveLog() (err error) {
+	if a.log.Count > 0 {
+		_, err = kv.WriteMessage(a.store, []byte(logKey), a.log)
+	}
 	return err
+}
+
+func (a *application) appendGap() error {
+	return a.appendEvent(&wire.DepotEvent{Kind: wire.DepotEvent_KIND_GAP, UnixMicros: a.report.UnixMicros})
 }
 
 func (a *application) applyEvents() (err error) {
@@ -126,10 +166,10 @@ func (a *application) updateSubject(event *wire.DepotEvent) error {
 		return err
 	}
 	if a.isLate && (stored.Epoch > a.report.Epoch || !isOfCharger(event.Kind)) {
-		a.hasDroppedChange = a.hasDroppedChange || len(listChanges(stored, event)) > 0
+		a.hasDroppedChange = a.hasDroppedChange || len(a.listChanges(stored, event)) > 0
 		return nil
 	}
-	for _, change := range listChanges(stored, event) {
+	for _, change := range a.listChanges(stored, event) {
 		if err := a.appendEvent(change); err != nil {
 			return err
 		}
@@ -143,9 +183,9 @@ func (a *application) updateSubject(event *wire.DepotEvent) error {
 }
 
 // listChanges returns the events that lead from stored to reported. The end of a state has the details of its start.
-func listChanges(stored, reported *wire.DepotEvent) (changes []*wire.DepotEvent) {
+func (a *application) listChanges(stored, reported *wire.DepotEvent) (changes []*wire.DepotEvent) {
 	previousState := stored.State
-	if previousState != "" && (reported.State == "" || reported.Instance != stored.Instance) {
+	if previousState != "" && (reported.State == "" || reported.Instance != stored.Instance || a.isOtherVehicleAtRisk(stored, reported)) {
 		// The audit trail has the end of a rule's version.
 		if stored.Kind != wire.DepotEvent_KIND_ENFORCEMENT {
 			end := stored.CloneVT()
@@ -160,6 +200,17 @@ func listChanges(stored, reported *wire.DepotEvent) (changes []*wire.DepotEvent)
 		changes = append(changes, start)
 	}
 	return changes
+}
+
+// isOtherVehicleAtRisk goes by the charger while a vehicle is unknown, as before its arrival. No Instance could say that.
+func (a *application) isOtherVehicleAtRisk(stored, reported *wire.DepotEvent) bool {
+	switch {
+	case stored.Kind != wire.DepotEvent_KIND_RISK || migrate.UnnoticedEventLosses.AppliesTo(a.formatVersion):
+		return false
+	case stored.VehicleId != "" && reported.VehicleId != "":
+		return stored.VehicleId != reported.VehicleId
+	}
+	return stored.PluggedChargerId != reported.PluggedChargerId
 }
 
 func (a *application) clearUnreportedSubjects(completion *wire.DepotEvent) (err error) {

@@ -165,3 +165,50 @@ func TestDeletedEventsAreAGap(t *testing.T) {
 		assert.Nil(t, value, name)
 	}
 }
+
+func TestOwnerThatFailsInAnOutageLeavesAGap(t *testing.T) {
+	for name, c := range map[string]struct {
+		isFinal, followsOutage bool
+		expected               []string
+	}{
+		"failure in an outage":  {followsOutage: true, expected: []string{"gap", "a plugged>"}},
+		"handover in an outage": {isFinal: true, followsOutage: true, expected: []string{"a plugged>"}},
+		"failure alone":         {expected: []string{"a plugged>"}},
+	} {
+		f := newFixture(t)
+		f.report.IsFinal, f.report.FollowsOutage = c.isFinal, true
+		f.sendStates(newPlug("a", "plugged", 1, ""))
+		assert.Equal(t, []string{"a >plugged"}, f.takeEvents(), name)
+		f.report = &wire.EventReport{DepotId: "north", Epoch: 6, FollowsOutage: c.followsOutage}
+		f.sendStates(newPlug("a", "", 0, ""))
+		require.NoError(t, Apply(&f.store, wire.Version, f.retention, f.report))
+		assert.Equal(t, c.expected, f.takeEvents(), name)
+	}
+}
+
+func TestRiskOfAnotherVehicleIsAnotherEvent(t *testing.T) {
+	f := newFixture(t)
+	for _, ids := range [][2]string{{"", "c1"}, {"van-1", "c1"}, {"van-1", "c2"}, {"van-2", "c2"}, {"", "c3"}} {
+		risk := newRisk("x")
+		risk.VehicleId, risk.PluggedChargerId = ids[0], ids[1]
+		f.sendStates(risk)
+	}
+	assert.Equal(t, []string{"x >short", "x short> van-1", "x >short van-2", "x short> van-2", "x >short"}, f.takeEvents())
+}
+
+func TestRemovalEndsTheStatesThatNoOwnerHasReportedSince(t *testing.T) {
+	f := newFixture(t)
+	f.sendStates(newPlug("a", "plugged", 1, "van-1"), newPlug("b", "plugged", 1, "van-2"), newPlug("c", "", 0, ""), newRisk("x"))
+	f.takeEvents()
+	first, next, err := ListOpenStates(&f.store, nil, 2)
+	require.NoError(t, err)
+	second, next, err := ListOpenStates(&f.store, next, 2)
+	require.NoError(t, err)
+	require.Nil(t, next)
+	f.report.UnixMicros++
+	f.sendStates(newPlug("b", "plugged", 1, "van-2"))
+	for range 2 {
+		require.NoError(t, ApplyRemovals(&f.store, wire.Version, &wire.Removals{UnixMicros: 9, States: append(first, second...)}))
+	}
+	assert.Equal(t, []string{"a plugged> van-1", "x short>"}, f.takeEvents())
+}

@@ -90,6 +90,8 @@ func Apply(store kv.Writer, entry *wire.RecordEntry) (Effects, error) {
 			effects.Results[index], err = &wire.RecordResult{}, energy.Apply(store, entry.FormatVersion, energy.DefaultRetention, report)
 		} else if report := command.GetEvents(); report != nil {
 			effects.Results[index], err = &wire.RecordResult{}, eventlog.Apply(store, entry.FormatVersion, eventRetention, report)
+		} else if removals := command.GetRemovals(); removals != nil {
+			effects.Results[index], err = &wire.RecordResult{}, applyRemovals(store, entry.FormatVersion, removals)
 		} else {
 			err = Validate(command)
 		}
@@ -98,6 +100,13 @@ func Apply(store kv.Writer, entry *wire.RecordEntry) (Effects, error) {
 		}
 	}
 	return effects, nil
+}
+
+func applyRemovals(store kv.Writer, formatVersion uint32, removals *wire.Removals) error {
+	if err := energy.ApplyRemovals(store, formatVersion, removals.Connectors); err != nil {
+		return err
+	}
+	return eventlog.ApplyRemovals(store, formatVersion, removals)
 }
 
 func applyBatch(store kv.Writer, batch *wire.RecordBatch) (*wire.RecordResult, error) {

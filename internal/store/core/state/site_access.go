@@ -33,6 +33,19 @@ func (s *State) LocateCharger(chargerID, depotID string) (isInDepot, isElsewhere
 	return isInDepot, !isInDepot && location != fleet.ChargerLocation{}
 }
 
+// IsRemoved reports whether the topology lacks a depot, a charger, or with both ids that depot's charger. An owner with epoch
+// has reported it at unixMicros, so the result is false while this state is older and may lack its addition. It is read-only.
+func (s *State) IsRemoved(depotID, chargerID string, epoch uint64, unixMicros int64) bool {
+	switch isInDepot, isElsewhere := s.LocateCharger(chargerID, depotID); {
+	case s.revision < epoch || s.rules.Clock.UnixMicros <= unixMicros:
+		return false
+	case chargerID == "":
+		return s.fleet.Depots[depotID] == nil
+	default:
+		return !isInDepot && (depotID != "" || !isElsewhere)
+	}
+}
+
 // GetDepotPasswordRevision returns a revision that rises whenever the result of ListDepotPasswords may have changed.
 func (s *State) GetDepotPasswordRevision(depotID string) uint64 {
 	if own := s.fleet.Depots[depotID]; own != nil {
