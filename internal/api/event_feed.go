@@ -12,12 +12,9 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
-	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
-
-const auditEventPageCount = 1000
 
 // eventStore is the part of the record store's client that serves the events of depots.
 type eventStore interface {
@@ -87,7 +84,7 @@ func (s *server) newEventFeed(ctx context.Context, caller *wire.Token, input *ev
 	return f, nil
 }
 
-// readPage reads the depots' events first, and returns them last, so that a rule is saved before it is enforced.
+// readPage reads the depots' events first, so that the audit trail has each rule that they name.
 func (f *eventFeed) readPage(ctx context.Context) (eventPage, error) {
 	f.page = eventPage{}
 	query := &wire.EventQuery{TokenDepotIds: f.caller.DepotIds, TokenLabels: f.caller.Labels, DepotId: f.input.Depot, Kinds: []wire.DepotEvent_Kind{wire.DepotEvent_KIND_GAP}}
@@ -104,16 +101,13 @@ func (f *eventFeed) readPage(ctx context.Context) (eventPage, error) {
 	if groupChecksum := crc32.ChecksumIEEE([]byte(stored.GroupId)); !f.hasCursor || groupChecksum != f.cursor.groupChecksum {
 		return f.restartFeed(ctx, groupChecksum)
 	}
-	if f.types[client.EventRuleSaved] || f.types[client.EventRuleDeleted] {
-		if err := f.addRuleEvents(ctx); hasRefusalCode(err, wire.Refusal_CODE_CONFLICT) {
-			return f.restartFeed(ctx, f.cursor.groupChecksum)
-		} else if err != nil {
-			return f.page, err
-		}
+	changes, err := f.readRuleChanges(ctx)
+	if hasRefusalCode(err, wire.Refusal_CODE_CONFLICT) {
+		return f.restartFeed(ctx, f.cursor.groupChecksum)
+	} else if err != nil {
+		return f.page, err
 	}
-	if !f.page.hasMore {
-		f.addDepotEvents(stored)
-	}
+	f.addEvents(stored, changes)
 	f.page.cursor = f.cursor.String()
 	return f.page, nil
 }
@@ -135,6 +129,7 @@ func (f *eventFeed) restartFeed(ctx context.Context, groupChecksum uint32) (even
 	return f.page, nil
 }
 
+// addGap follows a move of the cursor, so that no two events have the same.
 func (f *eventFeed) addGap(depotID, detail string) {
 	f.page.events = append(f.page.events, client.Event{Cursor: f.cursor.String(), Type: client.EventGap, Time: time.Now().UTC(), Depot: depotID, Detail: detail})
 }
@@ -146,64 +141,45 @@ func (f *eventFeed) addEvent(event client.Event) {
 	}
 }
 
-func (f *eventFeed) addRuleEvents(ctx context.Context) error {
-	filter := &wire.AuditFilter{AfterNumber: new(f.cursor.auditNumber), Limit: auditEventPageCount}
-	result, err := f.server.readAudit(ctx, f.caller, AuditParameters{Tier: f.input.Tier}, filter)
-	if err != nil {
-		return err
-	}
-	for _, gap := range result.AuditGaps {
-		if gap.Tier != wire.AuditTierAdmin {
-			f.addGap("", fmt.Sprintf("changes of %s rules up to %s are no longer kept", gap.Tier, time.UnixMicro(gap.UnixMicros).UTC().Format(time.RFC3339)))
-		}
-	}
-	for _, entry := range result.AuditEntries {
-		if f.cursor.auditNumber = entry.Number; entry.Rule != nil || entry.PreviousRule != nil {
-			f.addRuleEvent(entry)
-		}
-	}
-	if f.cursor.auditNumber, f.page.hasMore = result.LatestAuditNumber, result.Truncated; result.Truncated {
-		f.cursor.auditNumber = max(result.LastScannedAuditNumber, filter.GetAfterNumber())
-	}
-	return nil
-}
-
-// addRuleEvent takes a rule that has left the filter's depot, or the token's, for deleted.
-func (f *eventFeed) addRuleEvent(entry *wire.AuditEntry) {
-	eventType, rule, chargerDepotID := client.EventRuleSaved, entry.Rule, entry.RuleDepotId
-	if entry.Action != "put_rule" {
-		eventType = client.EventRuleDeleted
-	}
-	if !f.coversDepot(rule, chargerDepotID) {
-		eventType, rule, chargerDepotID = client.EventRuleDeleted, entry.PreviousRule, entry.PreviousRuleDepotId
-	}
-	if f.coversDepot(rule, chargerDepotID) {
-		f.addEvent(client.Event{
-			Type: eventType, Time: time.UnixMicro(entry.UnixMicros).UTC(), Depot: cmp.Or(rule.Scope.GetDepot(), chargerDepotID), Charger: rule.Scope.GetCharger(),
-			Rule: rule.Id, Version: entry.Version, Definition: new(rule.Decode()), Token: entry.TokenId,
-		})
-	}
-}
-
-// coversDepot is false if rule is nil.
-func (f *eventFeed) coversDepot(rule *wire.Rule, chargerDepotID string) bool {
-	depotID, scope := f.input.Depot, rule.GetScope()
-	return rule != nil && (depotID == "" || scope.GetFleet() || cmp.Or(scope.GetDepot(), chargerDepotID) == depotID ||
-		(&rules.Scope{Labels: scope.GetLabels()}).MatchesLabels(f.server.directory.getLatest().depots[depotID].GetLabels()))
-}
-
-func (f *eventFeed) addDepotEvents(stored *wire.EventPage) {
+// addEvents merges the depots' events with the rule changes, which come as early as the order of each rule allows.
+// What must wait for a later page of the other source is read again then.
+func (f *eventFeed) addEvents(stored *wire.EventPage, changes *ruleChanges) {
 	if stored.HasGap {
+		if f.cursor.eventNumber = stored.LastNumber; len(stored.Events) > 0 {
+			f.cursor.eventNumber = stored.Events[0].Number - 1
+		}
 		f.addGap("", "events of depots after the cursor are no longer kept")
 	}
+	pendingVersions := map[string][]uint64{}
 	for _, event := range stored.Events {
-		if f.cursor.eventNumber = event.Number; event.Kind == wire.DepotEvent_KIND_GAP {
+		if event.Kind == wire.DepotEvent_KIND_ENFORCEMENT {
+			pendingVersions[event.RuleId] = append(pendingVersions[event.RuleId], event.Instance)
+		}
+	}
+	isIndependent := func(entry *wire.AuditEntry) bool {
+		return !stored.HasMore && !slices.ContainsFunc(pendingVersions[entry.SubjectId], func(version uint64) bool { return version < entry.Version })
+	}
+	f.page.hasMore = true
+	for _, event := range stored.Events {
+		isEnforcement := event.Kind == wire.DepotEvent_KIND_ENFORCEMENT
+		f.addRuleEvents(changes, func(entry *wire.AuditEntry) bool {
+			return isEnforcement && entry.Version <= event.Instance || isIndependent(entry)
+		})
+		if changes.isTruncated && len(changes.entries) == 0 {
+			return
+		}
+		if f.cursor.eventNumber = event.Number; isEnforcement {
+			pendingVersions[event.RuleId] = pendingVersions[event.RuleId][1:]
+		}
+		if event.Kind == wire.DepotEvent_KIND_GAP {
 			f.addGap(event.DepotId, "events are missing that an owner of the depot could not save in time")
 		} else {
 			f.addEvent(convertDepotEvent(event))
 		}
 	}
-	f.cursor.eventNumber, f.page.hasMore = stored.LastNumber, stored.HasMore
+	f.cursor.eventNumber = stored.LastNumber
+	f.addRuleEvents(changes, isIndependent)
+	f.page.hasMore = stored.HasMore || changes.isTruncated
 }
 
 func convertDepotEvent(stored *wire.DepotEvent) client.Event {

@@ -16,6 +16,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/core/eventlog"
 	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
 	"github.com/veltra-depots/ampgrant/pkg/client"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 type fakeEventStore struct {
@@ -136,4 +137,99 @@ func TestEventStreamsAreLimited(t *testing.T) {
 	assert.False(t, counter.addStreams("other", 1))
 	assert.True(t, counter.addStreams("0", -1))
 	assert.True(t, counter.addStreams("other", 1))
+}
+
+func (f *fixture) reportEnforcement(ruleID string, version uint64) {
+	f.store.eventMutex.Lock()
+	defer f.store.eventMutex.Unlock()
+	f.store.reportCount++
+	event := &wire.DepotEvent{Kind: wire.DepotEvent_KIND_ENFORCEMENT, RuleId: ruleID, State: "enforced", Instance: version}
+	require.NoError(f.t, eventlog.Apply(&f.store.events, wire.Version, eventlog.DefaultRetention, &wire.EventReport{
+		DepotId: "north", Epoch: 1, Number: f.store.reportCount, Events: []*wire.DepotEvent{event},
+	}))
+}
+
+func (f *fixture) saveCap(id string, tier client.Tier, scope client.Scope) (version uint64) {
+	result, err := f.admin.PutRule(f.t.Context(), id, client.Rule{Tier: tier, Scope: scope, MaxAmps: new(int32(10))}, client.WriteOptions{})
+	require.NoError(f.t, err)
+	return result.Version
+}
+
+func (f *fixture) deleteCap(id string) {
+	require.Equal(f.t, http.StatusOK, f.send(token.RoleAdmin, "DELETE /v1/rules/"+id, "").status)
+}
+
+func TestBacklogKeepsTheOrderOfEachRule(t *testing.T) {
+	f, north := newFixture(t), client.Scope{Depot: "north"}
+	_, start := readEvents(t, f.admin, client.EventFilter{})
+	f.reportEnforcement("a", f.saveCap("a", "safety", north))
+	f.deleteCap("a")
+	f.reportEnforcement("a", f.saveCap("a", "safety", north))
+	f.saveCap("b", "safety", north)
+	texts, _ := readEvents(t, f.admin, client.EventFilter{After: start})
+	assert.Equal(t, []string{"rule.saved a", "rule.enforced a", "rule.deleted a", "rule.saved a", "rule.saved b", "rule.enforced a"}, texts)
+}
+
+func TestLateReportKeepsTheOrderOfItsRule(t *testing.T) {
+	f := newFixture(t)
+	version := f.saveCap("a", "safety", client.Scope{Depot: "north"})
+	f.deleteCap("a")
+	_, afterDeletion := readEvents(t, f.admin, client.EventFilter{})
+	f.reportEnforcement("a", version)
+	var failure error
+	if texts, _ := readEvents(t, f.admin, client.EventFilter{After: afterDeletion}); len(texts) > 0 {
+		failure = fmt.Errorf("%v follows the rule's deletion", texts)
+	}
+	knownbug.ExpectFailure(t, "late enforcement event", "[rule.enforced a] follows", failure)
+}
+
+func TestRuleThatLeavesTheFilterIsDeleted(t *testing.T) {
+	f := newFixture(t)
+	_, start := readEvents(t, f.admin, client.EventFilter{})
+	f.saveCap("a", "safety", client.Scope{Charger: "n1"})
+	f.saveCap("a", "operator", client.Scope{Depot: "north"})
+	for _, c := range []struct {
+		filter   client.EventFilter
+		expected []string
+	}{
+		{client.EventFilter{After: start, Tier: "safety"}, []string{"rule.saved an1", "rule.deleted an1"}},
+		{client.EventFilter{After: start, Charger: "n1"}, []string{"rule.saved an1", "rule.deleted an1"}},
+		{client.EventFilter{After: start, Tier: "operator"}, []string{"rule.saved a"}},
+	} {
+		texts, _ := readEvents(t, f.admin, c.filter)
+		assert.Equal(t, c.expected, texts, c.filter)
+	}
+}
+
+func TestDepotFilterUsesTheLabelsOfTheTime(t *testing.T) {
+	f := newFixture(t)
+	setFeeder := func(feeder string) {
+		body := fmt.Sprintf(`{"labels": {"feeder": %q}, "circuits": [{"id": "main", "rating_amps": 100}], "chargers": []}`, feeder)
+		response := f.send(token.RoleAdmin, "PUT /v1/depots/east?allow_loosening=true", body)
+		require.Less(t, response.status, http.StatusMultipleChoices, response.body)
+	}
+	setFeeder("f7")
+	_, start := readEvents(t, f.admin, client.EventFilter{})
+	f.saveCap("a", "utility", client.Scope{Labels: map[string]string{"feeder": "f7"}})
+	f.deleteCap("a")
+	setFeeder("f8")
+	f.saveCap("b", "utility", client.Scope{Labels: map[string]string{"feeder": "f8"}})
+	f.deleteCap("b")
+	setFeeder("f9")
+	texts, _ := readEvents(t, f.admin, client.EventFilter{After: start, Depot: "east"})
+	assert.Equal(t, []string{"rule.saved a", "rule.deleted a", "rule.saved b", "rule.deleted b"}, texts)
+}
+
+func TestEachGapHasACursorOfItsOwn(t *testing.T) {
+	f := &eventFeed{input: &eventsInput{}, types: map[client.EventType]bool{client.EventRuleSaved: true}, cursor: eventCursor{auditNumber: 1, eventNumber: 1}}
+	f.addEvents(&wire.EventPage{HasGap: true, LastNumber: 7}, &ruleChanges{
+		entries:   []*wire.AuditEntry{{Number: 3, Action: "put_rule", Rule: &wire.Rule{Id: "a", Scope: &wire.Scope{Fleet: true}}}},
+		gaps:      []*wire.AuditGap{{Number: 2}, {Number: 5}, {Number: 9}},
+		endNumber: 6, isTruncated: true,
+	})
+	var texts []string
+	for _, event := range f.page.events {
+		texts = append(texts, fmt.Sprint(event.Type, " ", event.Cursor))
+	}
+	assert.Equal(t, []string{"gap 1-7-00000000", "gap 2-7-00000000", "rule.saved 3-7-00000000", "gap 5-7-00000000"}, texts)
 }

@@ -8,9 +8,11 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
+	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/veltra-depots/ampgrant/pkg/client"
@@ -79,10 +81,7 @@ func readCursor(path string) (string, error) {
 }
 
 func writeCursor(path, cursor string) error {
-	if err := os.WriteFile(path+".new", []byte(cursor+"\n"), 0o600); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
+	return renameio.WriteFile(path, []byte(cursor+"\n"), 0o600, renameio.WithTempDir(filepath.Dir(path)))
 }
 
 func printEvent(output io.Writer, event client.Event, isJSON bool) error {

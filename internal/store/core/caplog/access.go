@@ -17,6 +17,7 @@ const firstLookback = time.Hour
 // AccessHistory says which depots a limited token could have accessed at a change, by their names and labels of that time.
 type AccessHistory struct {
 	reader *Reader
+	token  *wire.Token
 	// spans has, by depot id, the accessible ones that end at or after loadedFrom.
 	spans      map[string][]*wire.DepotSpan
 	loadedFrom int64
@@ -33,8 +34,8 @@ func mayHaveSelected(labels map[string]string, span *wire.DepotSpan) bool {
 }
 
 // NewAccessHistory reads spans only once they are needed. After its use, check r.GetError.
-func (r *Reader) NewAccessHistory() *AccessHistory {
-	return &AccessHistory{reader: r, loadedFrom: math.MaxInt64}
+func (r *Reader) NewAccessHistory(token *wire.Token) *AccessHistory {
+	return &AccessHistory{reader: r, token: token, loadedFrom: math.MaxInt64}
 }
 
 func (a *AccessHistory) loadSpans(unixMicros int64) {
@@ -50,9 +51,9 @@ func (a *AccessHistory) loadSpans(unixMicros int64) {
 	}
 	records, _ := a.reader.readSpans(facts.Selection{From: a.loadedFrom})
 	for _, record := range records {
-		if a.reader.Caller.CanAccessDepot(record.DepotId, record.Span.Labels) {
+		if a.token.CanAccessDepot(record.DepotId, record.Span.Labels) {
 			a.spans[record.DepotId] = append(a.spans[record.DepotId], record.Span)
-		} else if mayHaveSelected(a.reader.Caller.Labels, record.Span) {
+		} else if mayHaveSelected(a.token.Labels, record.Span) {
 			a.unknownSpans[record.DepotId] = append(a.unknownSpans[record.DepotId], record.Span)
 		}
 	}
@@ -72,7 +73,7 @@ func (a *AccessHistory) hasChange(span *wire.DepotSpan, change *wire.AuditEntry)
 
 // CouldAccessDepot reports whether the token's limits included a depot at change.
 func (a *AccessHistory) CouldAccessDepot(change *wire.AuditEntry, depotID string) bool {
-	if slices.Contains(a.reader.Caller.DepotIds, depotID) {
+	if slices.Contains(a.token.DepotIds, depotID) {
 		return true
 	}
 	a.loadSpans(change.UnixMicros)
@@ -80,7 +81,7 @@ func (a *AccessHistory) CouldAccessDepot(change *wire.AuditEntry, depotID string
 	if slices.ContainsFunc(a.spans[depotID], hasChange) {
 		return true
 	}
-	if slices.ContainsFunc(a.unknownSpans[depotID], hasChange) || len(a.reader.Caller.Labels) > 0 && a.hasLostSpans(change) {
+	if slices.ContainsFunc(a.unknownSpans[depotID], hasChange) || len(a.token.Labels) > 0 && a.hasLostSpans(change) {
 		a.HasDenialInDoubt = true
 	}
 	return false

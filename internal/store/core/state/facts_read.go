@@ -71,7 +71,7 @@ func (s *State) readAudit(reader *caplog.Reader, filter *wire.AuditFilter) (*wir
 			"is above the latest entry, %d; it is from another cluster, or from before a restore", s.history.getTrail().LatestNumber)}, nil
 	}
 	query := audit.Query{Filter: filter, PageSize: getPageSize(filter.GetLimit()), IsCanceled: s.isQueryCanceled}
-	if permission := reader.NewAccessHistory(); reader.Caller.IsLimited() {
+	if permission := reader.NewAccessHistory(reader.Caller); reader.Caller.IsLimited() {
 		query.IsDepotVisible, query.HasDenialInDoubt = permission.CouldAccessDepot, &permission.HasDenialInDoubt
 		query.IsVisible = func(entry *wire.AuditEntry, rule *wire.Rule, chargerDepotID string) bool {
 			switch scope := rule.Scope; {
@@ -88,11 +88,31 @@ func (s *State) readAudit(reader *caplog.Reader, filter *wire.AuditFilter) (*wir
 			}
 		}
 	}
+	if depotID := filter.GetLabelsDepotId(); depotID != "" {
+		selectLabelRules(&query, reader.NewAccessHistory(&wire.Token{DepotIds: []string{depotID}}))
+	}
 	result, err := s.history.getTrail().Read(query, reader.Records)
 	if err == nil {
-		err = reader.GetError()
+		result.HasSelectedLabels, err = filter.GetLabelsDepotId() != "", reader.GetError()
 	}
 	return result, err
+}
+
+// selectLabelRules narrows query to the rules without labels, and those whose labels the one depot of history had at their time.
+func selectLabelRules(query *audit.Query, history *caplog.AccessHistory) {
+	isVisible := query.IsVisible
+	if isVisible == nil {
+		query.IsDepotVisible, query.HasDenialInDoubt = func(*wire.AuditEntry, string) bool { return true }, new(bool)
+	}
+	query.IsVisible = func(entry *wire.AuditEntry, rule *wire.Rule, chargerDepotID string) bool {
+		if isVisible != nil && !isVisible(entry, rule, chargerDepotID) {
+			return false
+		}
+		history.HasDenialInDoubt = false
+		isSelected := len(rule.Scope.Labels) == 0 || history.CouldAccessLabels(entry, rule.Scope.Labels)
+		*query.HasDenialInDoubt = *query.HasDenialInDoubt || history.HasDenialInDoubt
+		return isSelected
+	}
 }
 
 func (s *State) readCapHistory(reader *caplog.Reader, filter *wire.CapHistoryFilter) (*wire.ReadResult, error) {
