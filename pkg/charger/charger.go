@@ -156,6 +156,7 @@ func (c *Charger) discardIdleGrants(now int64) {
 func (c *Charger) HandleGrant(now int64, grant *chargerpb.Grant) Actions {
 	if grant.BootId == c.persistent.BootID {
 		c.reporter.handleEcho(grant.SeenClock)
+		c.reporter.ended.handleEcho(now, grant.SeenClock)
 	}
 	newest := c.getNewestTransition()
 	inForceAt := max(now+c.applyDelayMicros, newest.inForceAt)

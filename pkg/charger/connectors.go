@@ -18,6 +18,7 @@ const (
 // calls it before HandleConnect and after each change, and then Advance. Connectors beyond MaxConnectorCount are ignored.
 //
 // A change of a state, a fault or a vehicle is sent at once, and a new sample with the next Status.
+// An ended session that the firmware stops listing is still sent, up to 7 in all, until an owner has had the time to save it.
 // A Status that would exceed a frame loses the fault texts, and then the oldest ended sessions.
 func (c *Charger) SetConnectors(connectors ...*chargerpb.Connector) {
 	r := &c.reporter
@@ -25,6 +26,7 @@ func (c *Charger) SetConnectors(connectors ...*chargerpb.Connector) {
 	r.isDue = r.isDue || len(connectors) != len(r.connectors)
 	for index := range min(len(connectors), len(r.connectors)) {
 		r.isDue = r.isDue || !haveSameVehicle(connectors[index], r.connectors[index])
+		r.ended.replaceConnector(index, r.connectors[index], connectors[index])
 	}
 	r.connectors = connectors
 }
@@ -35,13 +37,16 @@ func haveSameVehicle(a, b *chargerpb.Connector) bool {
 }
 
 // connectorReductions are applied in this order until a Status fits. The last leaves only fields of a bounded size.
-var connectorReductions = []func(*chargerpb.Connector){
-	func(c *chargerpb.Connector) {
+var connectorReductions = listConnectorReductions()
+
+func listConnectorReductions() (reductions []func(*chargerpb.Connector)) {
+	reductions = append(reductions, func(c *chargerpb.Connector) {
 		c.FaultText, c.FaultCode = "", strings.ToValidUTF8(c.FaultCode[:min(len(c.FaultCode), 24)], "")
-	},
-	func(c *chargerpb.Connector) { c.EndedSessions = c.EndedSessions[max(len(c.EndedSessions)-1, 0):] },
-	func(c *chargerpb.Connector) { c.EndedSessions = nil },
-	func(c *chargerpb.Connector) { *c = chargerpb.Connector{Id: c.Id, State: c.State} },
+	})
+	for count := maxEndedSessionCount; count >= 0; count-- {
+		reductions = append(reductions, func(c *chargerpb.Connector) { c.EndedSessions = c.EndedSessions[max(len(c.EndedSessions)-count, 0):] })
+	}
+	return append(reductions, func(c *chargerpb.Connector) { *c = chargerpb.Connector{Id: c.Id, State: c.State} })
 }
 
 // addConnectors lists every connector, so that the first Status which an owner sees shows that the firmware reports them.

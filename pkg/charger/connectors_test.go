@@ -53,3 +53,29 @@ func TestLargeConnectorsFitInAFrameWithTheirSessions(t *testing.T) {
 	}
 	assert.Len(t, large.EndedSessions, 3)
 }
+
+func TestSessionsThatEndInAnOutageAreSentUntilAnOwnerHasSavedThem(t *testing.T) {
+	const second, start = int64(1e6), int64(1 << 40)
+	listEndedIDs := func(status *chargerpb.Status) (ids []uint64) {
+		for _, session := range status.Connectors[0].EndedSessions {
+			ids = append(ids, session.Id)
+		}
+		return ids
+	}
+	// With a long key, only some of the sessions fit in a frame.
+	for keyLength, expected := range map[int][]uint64{0: {3, 4, 5, 6, 7, 8, 9}, 46: {5, 6, 7, 8, 9}} {
+		c := charger.Boot(charger.Persistent{})
+		for id := uint64(1); id <= 9; id++ {
+			clock := start + int64(id)
+			session := &chargerpb.Session{Id: id, StartedAt: clock, SampledAt: clock, EndedAt: clock, EnergyWh: 50_000, VehicleKey: make([]byte, keyLength)}
+			c.SetConnectors(&chargerpb.Connector{Id: 1, EndedSessions: []*chargerpb.Session{session}})
+		}
+		assert.Equal(t, expected, listEndedIDs(c.HandleConnect(start+second).Status))
+		echoStatus := func(now int64) *chargerpb.Status {
+			return c.HandleGrant(now, &chargerpb.Grant{BootId: 1, SeenClock: now - 1}).Status
+		}
+		assert.Equal(t, expected, listEndedIDs(echoStatus(start+2*second)))
+		assert.Equal(t, expected, listEndedIDs(echoStatus(start+11*second)))
+		assert.Equal(t, []uint64{9}, listEndedIDs(echoStatus(start+12*second)))
+	}
+}

@@ -23,6 +23,7 @@ type reporter struct {
 	demand       Demand
 	measuredAmps *int32
 	connectors   []*chargerpb.Connector
+	ended        endedSessions
 	isConnected  bool
 	// isDue asks for a Status regardless of the timer.
 	isDue bool
@@ -115,7 +116,7 @@ func (r *reporter) takeStatus(now int64, bootID uint64, inForce terms) *chargerp
 	}
 	r.status.AwaitsEcho = r.resendInterval != 0
 	if len(r.connectors) > 0 {
-		addConnectors(&r.status, r.connectors)
+		addConnectors(&r.status, r.ended.addUnlisted(r.connectors))
 	}
 	return &r.status
 }
