@@ -21,9 +21,9 @@ type eventStore interface {
 	QueryEvents(context.Context, *wire.EventQuery) (*wire.EventPage, error)
 }
 
-// eventKinds has the source of each type. The audit trail has those without a kind.
+// eventKinds has the source of each type. The audit trail has the rules that are saved or deleted.
 var eventKinds = map[client.EventType]wire.DepotEvent_Kind{
-	client.EventRuleSaved: 0, client.EventRuleDeleted: 0,
+	client.EventRuleSaved: 0, client.EventRuleDeleted: wire.DepotEvent_KIND_RULE_END,
 	client.EventRuleEnforced: wire.DepotEvent_KIND_ENFORCEMENT, client.EventRuleBlocked: wire.DepotEvent_KIND_ENFORCEMENT,
 	client.EventPlugged: wire.DepotEvent_KIND_PLUG, client.EventUnplugged: wire.DepotEvent_KIND_PLUG,
 	client.EventAtRisk: wire.DepotEvent_KIND_RISK, client.EventRiskEnded: wire.DepotEvent_KIND_RISK,
@@ -152,7 +152,7 @@ func (f *eventFeed) addEvents(stored *wire.EventPage, changes *ruleChanges) {
 	}
 	pendingVersions := map[string][]uint64{}
 	for _, event := range stored.Events {
-		if event.Kind == wire.DepotEvent_KIND_ENFORCEMENT {
+		if event.RuleId != "" {
 			pendingVersions[event.RuleId] = append(pendingVersions[event.RuleId], event.Instance)
 		}
 	}
@@ -161,19 +161,22 @@ func (f *eventFeed) addEvents(stored *wire.EventPage, changes *ruleChanges) {
 	}
 	f.page.hasMore = true
 	for _, event := range stored.Events {
-		isEnforcement := event.Kind == wire.DepotEvent_KIND_ENFORCEMENT
+		namesRule := event.RuleId != ""
 		f.addRuleEvents(changes, func(entry *wire.AuditEntry) bool {
-			return isEnforcement && entry.Version <= event.Instance || isIndependent(entry)
+			return namesRule && entry.Version <= event.Instance || isIndependent(entry)
 		})
 		if changes.isTruncated && len(changes.entries) == 0 {
 			return
 		}
-		if f.cursor.eventNumber = event.Number; isEnforcement {
+		if f.cursor.eventNumber = event.Number; namesRule {
 			pendingVersions[event.RuleId] = pendingVersions[event.RuleId][1:]
 		}
-		if event.Kind == wire.DepotEvent_KIND_GAP {
+		switch event.Kind {
+		case wire.DepotEvent_KIND_GAP:
 			f.addGap(event.DepotId, "events are missing that an owner of the depot could not save in time")
-		} else {
+		case wire.DepotEvent_KIND_RULE_END:
+			f.addRuleEnd(event)
+		default:
 			f.addEvent(convertDepotEvent(event))
 		}
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
-// This file turns the audit trail into the rule changes of an event stream.
+// This file selects the rule changes of an event stream.
 
 const auditEventPageCount = 1000
 
@@ -90,6 +90,16 @@ func (f *eventFeed) addRuleEvent(entry *wire.AuditEntry, hasSelectedLabels bool)
 		f.addEvent(client.Event{
 			Type: eventType, Time: time.UnixMicro(entry.UnixMicros).UTC(), Depot: cmp.Or(rule.Scope.GetDepot(), chargerDepotID), Charger: rule.Scope.GetCharger(),
 			Rule: rule.Id, Version: entry.Version, Definition: new(rule.Decode()), Token: entry.TokenId,
+		})
+	}
+}
+
+// addRuleEnd takes an event whose depots the store has selected.
+func (f *eventFeed) addRuleEnd(end *wire.DepotEvent) {
+	if rule := end.Rule; f.selectsRule(rule, end.DepotId, true) {
+		f.addEvent(client.Event{
+			Type: client.EventRuleDeleted, Time: time.UnixMicro(end.UnixMicros).UTC(), Depot: end.DepotId, Charger: rule.Scope.GetCharger(),
+			Rule: rule.Id, Version: rule.Version, Definition: new(rule.Decode()), Detail: "expired",
 		})
 	}
 }

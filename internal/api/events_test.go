@@ -233,3 +233,18 @@ func TestEachGapHasACursorOfItsOwn(t *testing.T) {
 	}
 	assert.Equal(t, []string{"gap 1-7-00000000", "gap 2-7-00000000", "rule.saved 3-7-00000000", "gap 5-7-00000000"}, texts)
 }
+
+func TestEndOfARuleIsItsDeletion(t *testing.T) {
+	f := newFixture(t)
+	_, start := readEvents(t, f.admin, client.EventFilter{})
+	rule := &wire.Rule{Id: "a", Tier: "utility", Scope: &wire.Scope{Depot: "north"}, Version: f.saveCap("a", "utility", client.Scope{Depot: "north"})}
+	end := &wire.DepotEvent{Kind: wire.DepotEvent_KIND_RULE_END, DepotId: "north", RuleId: "a", Instance: rule.Version, Rule: rule}
+	f.store.eventMutex.Lock()
+	require.NoError(t, eventlog.ApplyRuleEnds(&f.store.events, eventlog.DefaultRetention, 0, &wire.RuleEnds{Events: []*wire.DepotEvent{end}, Position: &wire.RuleEndPosition{RuleId: "a"}}))
+	f.store.eventMutex.Unlock()
+	f.saveCap("a", "utility", client.Scope{Depot: "north"})
+	for tier, expected := range map[string][]string{"utility": {"rule.saved a", "rule.deleted a", "rule.saved a"}, "safety": nil} {
+		texts, _ := readEvents(t, f.admin, client.EventFilter{After: start, Tier: tier})
+		assert.Equal(t, expected, texts, tier)
+	}
+}

@@ -69,6 +69,10 @@ func (c recordControl) IsRemoved(depotID, chargerID string, epoch uint64, unixMi
 	return readState(c.machine, func(s *state.State) bool { return s.IsRemoved(depotID, chargerID, epoch, unixMicros) })
 }
 
+func (c recordControl) ListRuleEnds(tier string, after *wire.RuleEndPosition) *wire.RuleEnds {
+	return readState(c.machine, func(s *state.State) *wire.RuleEnds { return s.ListRuleEnds(tier, after) })
+}
+
 func (c recordControl) CommitGroupChange(ctx context.Context, leaderTerm uint64, change *wire.RecordGroupChange) error {
 	term, _ := c.machine.getTerm()
 	if term == nil || term.number != leaderTerm {

@@ -62,7 +62,7 @@ type Event struct {
 	Departure         string    `json:"departure,omitempty" doc:"The id of the departure that is at risk, if it has one"`
 	DepartureTime     time.Time `json:"departure_time,omitzero" doc:"When that vehicle leaves"`
 	ShortfallWh       int64     `json:"shortfall_wh,omitempty" doc:"The energy that it was forecast to lack when the risk began"`
-	Detail            string    `json:"detail,omitempty" doc:"The fault, the reason for a shortfall, or what a gap lacks"`
+	Detail            string    `json:"detail,omitempty" doc:"The fault, the reason for a shortfall, what a gap lacks, or expired for a rule whose end_time has passed"`
 }
 
 // EventFilter selects events. A zero field selects all.

@@ -118,6 +118,8 @@ func (*member) IsRemoved(depotID, chargerID string, _ uint64, _ int64) bool {
 	return depotID == "removed" || chargerID == "removed"
 }
 
+func (*member) ListRuleEnds(string, *wire.RuleEndPosition) *wire.RuleEnds { return nil }
+
 func (*member) GetClusterVersion() uint32 { return wire.Version }
 
 func (*member) GetRetentionUnixMicros() int64 { return time.Now().UnixMicro() }

@@ -89,7 +89,12 @@ func (g *group) run(onOpen func()) {
 	g.goroutines.Go(g.followMembership)
 	g.goroutines.Go(g.scrubPeriodically)
 	g.goroutines.Go(g.purgePeriodically)
-	g.goroutines.Go(g.findRemovalsPeriodically)
+	g.goroutines.Go(func() {
+		g.repeatWhileLeading(removalSearchInterval, "cannot end the records of removed chargers and depots", (*leaderTerm).findRemovals)
+	})
+	g.goroutines.Go(func() {
+		g.repeatWhileLeading(ruleEndInterval, "cannot log the ends of rules", (*leaderTerm).logRuleEnds)
+	})
 	g.fail(g.replica.Run(g.ctx))
 	g.goroutines.Wait()
 }

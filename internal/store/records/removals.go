@@ -43,16 +43,6 @@ func readOpenStates(store kv.Reader, start []byte) (*wire.Removals, []byte, erro
 	return &wire.Removals{States: states}, next, err
 }
 
-func (g *group) findRemovalsPeriodically() {
-	for wait.Sleep(g.ctx, removalSearchInterval) == nil {
-		if term := g.term.Load(); term != nil && g.isEstablished.Load() {
-			if err := term.findRemovals(); err != nil && term.ctx.Err() == nil {
-				g.logger.Warn("cannot end the records of removed chargers and depots", "error", err)
-			}
-		}
-	}
-}
-
 // findRemovals returns once all that it has found is applied.
 func (t *leaderTerm) findRemovals() error {
 	if migrate.NoRemovals.AppliesTo(t.group.config.Control.GetClusterVersion()) {
@@ -94,17 +84,5 @@ func (t *leaderTerm) commitRemovals(removals *wire.Removals) error {
 		return nil
 	}
 	_, removals.UnixMicros = control.GetPosition()
-	clusterVersion, retentionMicros, applied := control.GetClusterVersion(), control.GetRetentionUnixMicros(), make(chan struct{})
-	t.mutex.Lock()
-	err := t.proposeCommands([]*wire.RecordCommand{{Kind: &wire.RecordCommand_Removals{Removals: removals}}}, clusterVersion, retentionMicros, func([]*wire.RecordResult) { close(applied) })
-	t.mutex.Unlock()
-	if err != nil {
-		return err
-	}
-	select {
-	case <-applied:
-		return nil
-	case <-t.ctx.Done():
-		return t.ctx.Err()
-	}
+	return t.commitOwnCommand(&wire.RecordCommand{Kind: &wire.RecordCommand_Removals{Removals: removals}})
 }

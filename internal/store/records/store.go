@@ -55,6 +55,8 @@ type Control interface {
 	LocateCharger(chargerID, depotID string) (isInDepot, isElsewhere bool)
 	// IsRemoved is state.State.IsRemoved of the local state.
 	IsRemoved(depotID, chargerID string, epoch uint64, unixMicros int64) bool
+	// ListRuleEnds is state.State.ListRuleEnds of the local state.
+	ListRuleEnds(tier string, after *wire.RuleEndPosition) *wire.RuleEnds
 	// GetPosition returns the revision of the local state, and the time.
 	GetPosition() (revision uint64, unixMicros int64)
 }

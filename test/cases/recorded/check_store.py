@@ -83,7 +83,14 @@ def check_audit_trail(history, report):
 
 def check_rule_events(history, report):
     stream = history.select_events("stream")
-    changes = [(message["event"]["version"], message["event"]["rule"], message["time"]) for message in stream if message["event"]["type"] in ("rule.saved", "rule.deleted")]
+    expiries = [message for message in stream if message["event"]["type"] == "rule.deleted" and message["event"].get("detail") == "expired"]
+    for message in expiries:
+        event = message["event"]
+        write = history.find_write(event["rule"], event["version"])
+        is_due = not write or "end_time" in write.value and history.parse_time(write.value["end_time"]) <= message["time"]
+        report.require("events: rule changes in order", is_due, message["time"], f"{event} precedes the end_time of its rule")
+    changes = [(message["event"]["version"], message["event"]["rule"], message["time"]) for message in stream
+               if message["event"]["type"] in ("rule.saved", "rule.deleted") and message["event"].get("detail") != "expired"]
     for previous, change in zip(changes, changes[1:]):
         report.require("events: rule changes in order", previous[0] < change[0], change[2], f"{change} follows {previous}")
     gaps, versions = [], {change[:2] for change in changes}

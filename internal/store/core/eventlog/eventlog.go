@@ -26,6 +26,7 @@ const (
 	eventPrefix   = "ve"
 	formerPrefix  = "vf"
 	logKey        = "vl"
+	ruleEndPrefix = "vr"
 	subjectPrefix = "vs"
 
 	maxReportBytes = 4 << 20

@@ -29,11 +29,20 @@ func ReadPage(store kv.Reader, query *wire.EventQuery) (page *wire.EventPage, er
 		event := &wire.DepotEvent{}
 		err = kv.DecodeValue(key, value, event)
 		hasKind := len(query.Kinds) == 0 || event.Kind == wire.DepotEvent_KIND_GAP || slices.Contains(query.Kinds, event.Kind)
-		if page.LastNumber = event.Number; hasKind && (query.DepotId == "" || event.DepotId == query.DepotId) && token.CanAccessDepot(event.DepotId, event.Labels) {
-			event.Labels, page.Events = nil, append(page.Events, event)
+		if page.LastNumber = event.Number; hasKind && isSelected(event, query.DepotId, token) {
+			event.Labels, event.CoveredDepots, page.Events = nil, nil, append(page.Events, event)
 		}
 		return err == nil && len(page.Events) < maxPageCount
 	})
 	page.HasMore = page.LastNumber < log.Count
 	return page, cmp.Or(scanErr, err)
+}
+
+// isSelected takes a depotID of "" for all depots.
+func isSelected(event *wire.DepotEvent, depotID string, token *wire.Token) bool {
+	selectsDepot := func(id string, labels map[string]string) bool {
+		return (depotID == "" || id == depotID) && token.CanAccessDepot(id, labels)
+	}
+	return selectsDepot(event.DepotId, event.Labels) || event.Rule.GetScope().GetFleet() ||
+		slices.ContainsFunc(event.CoveredDepots, func(depot *wire.CoveredDepot) bool { return selectsDepot(depot.Id, depot.Labels) })
 }

@@ -92,6 +92,8 @@ func Apply(store kv.Writer, entry *wire.RecordEntry) (Effects, error) {
 			effects.Results[index], err = &wire.RecordResult{}, eventlog.Apply(store, entry.FormatVersion, eventRetention, report)
 		} else if removals := command.GetRemovals(); removals != nil {
 			effects.Results[index], err = &wire.RecordResult{}, applyRemovals(store, entry.FormatVersion, removals)
+		} else if ends := command.GetRuleEnds(); ends != nil {
+			effects.Results[index], err = &wire.RecordResult{}, eventlog.ApplyRuleEnds(store, eventRetention, entry.UnixMicros, ends)
 		} else {
 			err = Validate(command)
 		}

@@ -242,3 +242,16 @@ func (s *Set) FindOldestEnded(tierIndex int) (id string, endMicros int64) {
 	}
 	return "", 0
 }
+
+// ListEnded returns up to maxCount of the tier's ended rules that follow after, in the order of their ends and ids.
+func (s *Set) ListEnded(tierIndex int, after *wire.RuleEndPosition, maxCount int) (ended []*wire.RuleEndPosition) {
+	x := &s.boundaries
+	start := append(appendPosition(nil, after.UnixMicros), after.RuleId+"\x00"...)
+	for key := range x.tables[firstEndTable+tierIndex].Ascend(string(start)) {
+		if len(ended) == maxCount || readPosition(key) > x.endedMicros {
+			break
+		}
+		ended = append(ended, &wire.RuleEndPosition{UnixMicros: readPosition(key), RuleId: string(key[positionBytes:])})
+	}
+	return ended
+}
