@@ -141,6 +141,36 @@ func TestReportIsMarkedAndCorrectedWhileAChargerIsCutOff(t *testing.T) {
 	})
 }
 
+func TestReportFollowsLateEnergyButNoOtherDepots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, c := newFakeWorld(t)
+		w.pastEvents = []json.RawMessage{newEnvelope("reported", time.Now().Add(-time.Hour), `, "reportDescriptors": [{"payloadType": "USAGE", "aggregate": true}]`, 1)}
+		runClient(t, c)
+		for _, change := range []func(){func() { w.quarterWatts = 40_000 }, func() { w.depot.Labels = nil }} {
+			w.update(change)
+			waitForPoll()
+			w.update(func() { assert.Equal(t, []payload{{"USAGE", []any{10.0}}}, w.reports[0].listPayloads()) })
+		}
+	})
+}
+
+func TestReportKeepsItsMarkAfterARestartAndWithoutAMeter(t *testing.T) {
+	for _, maxBaseLoadAmps := range []int32{0, 100} {
+		synctest.Test(t, func(t *testing.T) {
+			w, c := newFakeWorld(t)
+			w.depot.ChargerCount, w.maxBaseLoadAmps = 1, maxBaseLoadAmps
+			w.pastEvents = []json.RawMessage{newEnvelope("reported", time.Now().Add(-time.Hour), `, "reportDescriptors": [{"payloadType": "USAGE"}]`, 1)}
+			require.NoError(t, c.pollReports(t.Context()))
+			w.depot.ConnectedCount, c.reporter = 1, reporter{}
+			require.NoError(t, c.pollReports(t.Context()))
+			assert.True(t, w.reports[0].isIncomplete())
+			time.Sleep(reportDelay)
+			require.NoError(t, c.pollReports(t.Context()))
+			assert.Equal(t, maxBaseLoadAmps > 0, w.reports[0].isIncomplete())
+		})
+	}
+}
+
 // Package client tests that such pings end a dead connection.
 func TestConnectionsToTheServerHaveHealthChecks(t *testing.T) {
 	transport, isOwn := httpClient.Transport.(*http.Transport)

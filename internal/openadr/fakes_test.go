@@ -25,10 +25,11 @@ type fakeWorld struct {
 
 	rules map[string]client.RuleEntry
 	// maxRuleCount is the store's room for rules that have not ended. refusedWatts is a limit that it refuses, unless that is 0.
-	maxRuleCount int
-	refusedWatts int32
-	depot        client.DepotSummary
-	quarterWatts int64
+	maxRuleCount    int
+	refusedWatts    int32
+	depot           client.DepotSummary
+	quarterWatts    int64
+	maxBaseLoadAmps int32
 
 	events, pastEvents []json.RawMessage
 	reports            []*report
@@ -63,6 +64,7 @@ func (w *fakeWorld) RoundTrip(request *http.Request) (*http.Response, error) {
 	defer w.mutex.Unlock()
 	recorder, body := httptest.NewRecorder(), w.answerRequest(request)
 	recorder.Header().Set("Content-Type", "application/json")
+	recorder.Header().Set("ETag", `"1"`)
 	if problem, isProblem := body.(*client.Problem); isProblem {
 		recorder.Header().Set("Content-Type", "application/problem+json")
 		recorder.WriteHeader(problem.Status)
@@ -103,6 +105,8 @@ func (w *fakeWorld) answerRequest(request *http.Request) any {
 		start, err := time.Parse(time.RFC3339, request.FormValue("from"))
 		assert.NoError(w.t, err)
 		return client.DepotEnergy{Intervals: []client.EnergyInterval{{Start: start, TotalWatts: w.quarterWatts}}}
+	case "GET /v1/depots/north":
+		return client.Depot{ID: "north", Circuits: []client.Circuit{{ID: "main", MaxBaseLoadAmps: w.maxBaseLoadAmps}}}
 	case "GET /v1/rules":
 		return client.RulePage{Rules: slices.Collect(maps.Values(w.rules))}
 	case "POST /v1/rules:batch":

@@ -2,6 +2,7 @@ package openadr
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -30,7 +31,7 @@ const (
 	qualityEstimated = "ESTIMATED"
 )
 
-// isIncomplete reports whether the report may lack energy that a charger has yet to upload.
+// isIncomplete reports whether the report may lack energy.
 func (r *report) isIncomplete() bool {
 	return slices.ContainsFunc(r.listPayloads(), func(p payload) bool {
 		return p.Type == typeDataQuality && slices.Contains(p.Values, any(qualityMissing))
@@ -46,27 +47,42 @@ func (r *report) listPayloads() (payloads []payload) {
 	return payloads
 }
 
-// depotEnergy is what is recorded of some depots.
-type depotEnergy struct {
-	intervals    []client.EnergyInterval
-	isIncomplete bool
+// hasSameValues ignores the marks of quality.
+func (r *report) hasSameValues(other *report) bool {
+	isMark := func(p payload) bool { return p.Type == typeDataQuality }
+	return reflect.DeepEqual(slices.DeleteFunc(r.listPayloads(), isMark), slices.DeleteFunc(other.listPayloads(), isMark))
 }
 
-func buildResourceReport(name, payloadType string, intervals []datedInterval, recorded depotEnergy) resourceReport {
+// depotEnergy is what is recorded of one depot.
+type depotEnergy struct {
+	intervals []client.EnergyInterval
+	// hasBaseLoad is set if the root circuit has other loads, which only a meter's readings record.
+	hasBaseLoad, isIncomplete bool
+}
+
+func buildResourceReport(name, payloadType string, intervals []datedInterval, depots ...depotEnergy) resourceReport {
 	resource := resourceReport{Name: name}
 	for _, dated := range intervals {
 		var sumWatts, estimatedWh int64
-		for _, quarter := range recorded.intervals {
-			if dated.overlaps(period{quarter.Start, quarter.Start.Add(recordInterval)}) {
-				sumWatts, estimatedWh = sumWatts+quarter.TotalWatts, estimatedWh+quarter.EstimatedWh
+		isIncomplete := false
+		for _, recorded := range depots {
+			unmeteredDuration := dated.end.Sub(dated.start)
+			for _, quarter := range recorded.intervals {
+				if !dated.overlaps(period{quarter.Start, quarter.Start.Add(recordInterval)}) {
+					continue
+				}
+				if sumWatts, estimatedWh = sumWatts+quarter.TotalWatts, estimatedWh+quarter.EstimatedWh; quarter.BaseLoadWatts != nil {
+					unmeteredDuration -= recordInterval
+				}
 			}
+			isIncomplete = isIncomplete || recorded.isIncomplete || recorded.hasBaseLoad && unmeteredDuration > 0
 		}
 		duration, value := dated.end.Sub(dated.start), float64(sumWatts)*recordInterval.Hours()/1000
 		if payloadType == "DEMAND" {
 			value /= duration.Hours()
 		}
 		payloads := []payload{{payloadType, []any{value}}}
-		if recorded.isIncomplete {
+		if isIncomplete {
 			payloads = append(payloads, payload{typeDataQuality, []any{qualityMissing}})
 		} else if estimatedWh > 0 {
 			payloads = append(payloads, payload{typeDataQuality, []any{qualityEstimated}})

@@ -6,9 +6,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
-	"reflect"
 	"slices"
 	"time"
 
@@ -21,7 +21,13 @@ type reporter struct {
 	sent map[string]map[string]*report
 	// incompleteAt has the last time at which a depot was seen with a charger that could not upload its energy.
 	incompleteAt map[string]time.Time
-	depotIDs     []string
+	// observedSince is the start of the uninterrupted polls, or zero after a failed one.
+	observedSince time.Time
+	depotIDs      []string
+	// depotsChangedAt is when depotIDs last differed from the previous poll's.
+	depotsChangedAt time.Time
+	// recorded is by depot id, and is read anew in each poll.
+	recorded map[string]depotEnergy
 }
 
 // dueReport is one report that an event requests.
@@ -31,8 +37,18 @@ type dueReport struct {
 	name       string
 }
 
-// pollReports sends the reports that are due, and corrects those that were incomplete.
+func (d dueReport) getPeriod() period {
+	whole := d.intervals[0].period
+	for _, dated := range d.intervals {
+		whole = whole.extend(dated.period)
+	}
+	return whole
+}
+
+// pollReports sends the reports that are due, and corrects those whose recorded energy has changed.
 func (c *Client) pollReports(ctx context.Context) error {
+	observedSince := cmp.Or(c.reporter.observedSince, time.Now())
+	c.reporter.observedSince = time.Time{}
 	s, err := c.fetchSchedule(ctx, url.Values{})
 	if err != nil {
 		return fmt.Errorf("no report is sent, because the program cannot be read: %w", err)
@@ -44,17 +60,31 @@ func (c *Client) pollReports(ctx context.Context) error {
 	if err := c.observeDepots(ctx); err != nil {
 		return fmt.Errorf("no report is sent, because the depots cannot be listed: %w", err)
 	}
+	c.reporter.observedSince = observedSince
+
 	var errs []error
-	known := c.reporter.sent
-	c.reporter.sent = map[string]map[string]*report{}
+	addError := func(eventID string, err error) {
+		if err != nil {
+			errs = append(errs, fmt.Errorf("report for event %.128s: %w", eventID, err))
+		}
+	}
+	dueByEventID, span := map[string][]dueReport{}, period{start: distantFuture}
 	for _, e := range s.events {
 		due, err := listEventReports(e.event, time.Now())
-		if len(due) > 0 {
-			err = errors.Join(err, c.sendEventReports(ctx, e.ID, due, known[e.ID]))
+		addError(e.ID, err)
+		for _, next := range due {
+			dueByEventID[e.ID], span = due, span.extend(next.getPeriod())
 		}
-		if err != nil {
-			errs = append(errs, fmt.Errorf("report for event %.128s: %w", e.ID, err))
+	}
+	if len(dueByEventID) > 0 {
+		if err := c.readEnergy(ctx, span); err != nil {
+			return errors.Join(append(errs, fmt.Errorf("no report is sent, because the energy cannot be read: %w", err))...)
 		}
+	}
+	known := c.reporter.sent
+	c.reporter.sent = map[string]map[string]*report{}
+	for _, id := range slices.Sorted(maps.Keys(dueByEventID)) {
+		addError(id, c.sendEventReports(ctx, id, dueByEventID[id], known[id]))
 	}
 	return errors.Join(errs...)
 }
@@ -64,13 +94,34 @@ func (c *Client) observeDepots(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	previous := c.reporter.incompleteAt
+	previous, previousIDs := c.reporter.incompleteAt, c.reporter.depotIDs
 	c.reporter.incompleteAt, c.reporter.depotIDs = map[string]time.Time{}, nil
 	for _, depot := range depots {
 		c.reporter.incompleteAt[depot.ID], c.reporter.depotIDs = previous[depot.ID], append(c.reporter.depotIDs, depot.ID)
 		if depot.Condition == client.ConditionNoOwner || depot.Condition == client.ConditionOffline || depot.ConnectedCount < depot.ChargerCount || depot.UnresponsiveCount > 0 {
 			c.reporter.incompleteAt[depot.ID] = time.Now()
 		}
+	}
+	if previous != nil && !slices.Equal(previousIDs, c.reporter.depotIDs) {
+		c.reporter.depotsChangedAt = time.Now()
+	}
+	return nil
+}
+
+func (c *Client) readEnergy(ctx context.Context, span period) error {
+	c.reporter.recorded = map[string]depotEnergy{}
+	for _, depotID := range c.reporter.depotIDs {
+		energy, err := c.API.GetEnergy(ctx, depotID, client.Period{From: span.start, Until: span.end})
+		if err != nil {
+			return err
+		}
+		depot, _, err := c.API.GetDepot(ctx, depotID)
+		if err != nil && !client.HasStatus(err, http.StatusNotFound) {
+			return err
+		}
+		hasBaseLoad := err == nil && slices.ContainsFunc(depot.Circuits, func(circuit client.Circuit) bool { return circuit.Parent == "" && circuit.MaxBaseLoadAmps > 0 })
+		// A charger that has returned gets reportDelay to upload its queue.
+		c.reporter.recorded[depotID] = depotEnergy{energy.Intervals, hasBaseLoad, time.Since(c.reporter.incompleteAt[depotID]) < reportDelay}
 	}
 	return nil
 }
@@ -106,11 +157,9 @@ func (c *Client) sendEventReports(ctx context.Context, eventID string, due []due
 	sent, isOutcomeUnknown := map[string]*report{}, false
 	for _, next := range due {
 		previous := known[next.name]
-		if sent[next.name] = previous; previous != nil && !previous.isIncomplete() {
-			continue
-		}
-		built, reportErr := c.buildReport(ctx, eventID, next)
-		if reportErr == nil && (previous == nil || !reflect.DeepEqual(previous.listPayloads(), built.listPayloads())) {
+		sent[next.name] = previous
+		built, reportErr := c.buildReport(eventID, next)
+		if reportErr == nil && (previous == nil || c.reporter.needsCorrection(previous, built, next.getPeriod().end)) {
 			reportErr = c.sendReport(ctx, built, previous)
 			sent[next.name], isOutcomeUnknown = built, isOutcomeUnknown || reportErr != nil || built.ID == ""
 		}
@@ -120,6 +169,18 @@ func (c *Client) sendEventReports(ctx context.Context, eventID string, due []due
 		c.reporter.sent[eventID] = sent
 	}
 	return err
+}
+
+// needsCorrection reports whether built, whose intervals end at end, must replace previous.
+func (r *reporter) needsCorrection(previous, built *report, end time.Time) bool {
+	switch {
+	case r.depotsChangedAt.After(end.Add(reportDelay)): // previous has the depots of its time.
+		return false
+	case !previous.hasSameValues(built):
+		return slices.EqualFunc(previous.Resources, built.Resources, func(a, b resourceReport) bool { return a.Name == b.Name })
+	}
+	// A charger may have returned just before the polls began.
+	return previous.isIncomplete() && !built.isIncomplete() && time.Since(r.observedSince) >= reportDelay
 }
 
 func (c *Client) listSentReports(ctx context.Context, eventID string) (map[string]*report, error) {
@@ -133,31 +194,23 @@ func (c *Client) listSentReports(ctx context.Context, eventID string) (map[strin
 	return reports, err
 }
 
-func (c *Client) buildReport(ctx context.Context, eventID string, due dueReport) (*report, error) {
-	whole, payloadType := due.intervals[0].period, due.descriptor.PayloadType
+func (c *Client) buildReport(eventID string, due dueReport) (*report, error) {
 	for _, dated := range due.intervals {
 		if !isQuarterStart(dated.start) || !isQuarterStart(dated.end) {
 			return nil, fmt.Errorf("interval %d does not start and end at a quarter of an hour, for which energy is recorded", dated.ID)
 		}
-		whole = whole.extend(dated.period)
 	}
+	payloadType := due.descriptor.PayloadType
 	kind := reportedUnits[payloadType]
 	built := &report{EventID: eventID, ClientName: c.Name, Name: due.name, PayloadDescriptors: []payloadDescriptor{{
 		ObjectType: "REPORT_PAYLOAD_DESCRIPTOR", PayloadType: payloadType, Units: kind.units, ReadingType: cmp.Or(due.descriptor.ReadingType, kind.readingTypes[0]),
 	}}}
-	var all depotEnergy
-	for _, depotID := range c.reporter.depotIDs {
-		energy, err := c.API.GetEnergy(ctx, depotID, client.Period{From: whole.start, Until: whole.end})
-		if err != nil {
-			return nil, err
-		}
-		// A charger that has returned gets reportDelay to upload its queue.
-		recorded := depotEnergy{energy.Intervals, time.Since(c.reporter.incompleteAt[depotID]) < reportDelay}
-		all = depotEnergy{append(all.intervals, recorded.intervals...), all.isIncomplete || recorded.isIncomplete}
-		built.Resources = append(built.Resources, buildResourceReport(depotID, payloadType, due.intervals, recorded))
-	}
 	if due.descriptor.Aggregate {
-		built.Resources = []resourceReport{buildResourceReport("AGGREGATED_REPORT", payloadType, due.intervals, all)}
+		built.Resources = []resourceReport{buildResourceReport("AGGREGATED_REPORT", payloadType, due.intervals, slices.Collect(maps.Values(c.reporter.recorded))...)}
+		return built, nil
+	}
+	for _, depotID := range c.reporter.depotIDs {
+		built.Resources = append(built.Resources, buildResourceReport(depotID, payloadType, due.intervals, c.reporter.recorded[depotID]))
 	}
 	return built, nil
 }
