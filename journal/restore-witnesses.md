@@ -39,3 +39,4 @@ If the owner has ended together with the stores and their logs, the information 
   stops vehicles in the second. Safety decides, so those depots get no renewal. That matters only if the restore takes less than a lease.
 
 An owner that was cut off from the store before its end is an outdated witness. If its successor has ended too, what only that successor knew is lost like any other write.
+The gateways now [show that such a witness is outdated](bugs/restore-relies-on-outdated-witness.md), so that no lease rests on it.

@@ -216,6 +216,7 @@ func (r *relay) attach(request *wire.Attachment) {
 		return // The claim that supersedes this one is on its way to the gateway.
 	}
 	d.useReconciler(func(depot *reconciler.Reconciler) {
+		depot.ObserveLostEpoch(request.LostEpoch)
 		charger, err := depot.Attach(request.ChargerId, request.DeviceId)
 		if errors.Is(err, reconciler.ErrFailed) {
 			return

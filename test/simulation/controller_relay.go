@@ -94,6 +94,7 @@ func (c *controller) attach(r *relay, request *wire.Attachment) {
 	if depot == nil || request.Epoch < uint64(depot.reconciler.GetEpoch()) {
 		return
 	}
+	depot.reconciler.ObserveLostEpoch(request.LostEpoch)
 	handle, err := depot.reconciler.Attach(request.ChargerId, request.DeviceId)
 	if err != nil {
 		refusal := &chargerpb.Downlink{Close: &chargerpb.Close{Reason: err.Error(), Refused: true}}

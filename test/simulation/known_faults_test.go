@@ -27,14 +27,15 @@ type knownFault struct {
 }
 
 var knownFaults = map[string]knownFault{
-	"scheduled cap beside an untrusted clock":   {Features{HasOCPP: true}, (*world).runUntrustedClockBehindStep, PropertyCaps, "the enforced value of rule boundary:"},
-	"scheduled total beside an untrusted clock": {Features{HasOCPP: true, HasTotals: true}, (*world).runUntrustedClockBehindStep, PropertyCaps, "the enforced value of boundary:"},
-	"clock correction just after a step":        {Features{HasOCPP: true}, (*world).runCorrectionAfterStep, PropertyAdmission, "before the restore is confirmed"},
-	"second replacement without a witness":      {Features{HasEdits: true}, func(w *world) { w.runSecondReplacement(false) }, PropertyCaps, "exposure of"},
-	"forgotten charger without a witness":       {Features{HasEdits: true}, func(w *world) { w.runForgottenCharger(false) }, PropertyCaps, "exposure of"},
-	"retirement before a confirmation":          {Features{HasSecondPath: true}, (*world).runRetirementBeforeConfirmation, PropertyNoStop, "stops its vehicle"},
-	"stopped meter before a confirmation":       {Features{HasMeters: true}, (*world).runStoppedMeterBeforeConfirmation, PropertyNoStop, "stops its vehicle"},
-	"return of OCPP chargers after a restore":   {Features{HasOCPP: true}, (*world).runReturnOfStations, PropertyNoStop, "is sent 0 A"},
+	"scheduled cap beside an untrusted clock":    {Features{HasOCPP: true}, (*world).runUntrustedClockBehindStep, PropertyCaps, "the enforced value of rule boundary:"},
+	"scheduled total beside an untrusted clock":  {Features{HasOCPP: true, HasTotals: true}, (*world).runUntrustedClockBehindStep, PropertyCaps, "the enforced value of boundary:"},
+	"clock correction just after a step":         {Features{HasOCPP: true}, (*world).runCorrectionAfterStep, PropertyAdmission, "before the restore is confirmed"},
+	"second replacement without a witness":       {Features{HasEdits: true}, func(w *world) { w.runSecondReplacement(false) }, PropertyCaps, "exposure of"},
+	"forgotten charger without a witness":        {Features{HasEdits: true}, func(w *world) { w.runForgottenCharger(false) }, PropertyCaps, "exposure of"},
+	"outdated witness beside restarted gateways": {Features{HasSecondPath: true}, func(w *world) { w.runOutdatedWitness(true) }, PropertyCaps, "was secured at"},
+	"retirement before a confirmation":           {Features{HasSecondPath: true}, (*world).runRetirementBeforeConfirmation, PropertyNoStop, "stops its vehicle"},
+	"stopped meter before a confirmation":        {Features{HasMeters: true}, (*world).runStoppedMeterBeforeConfirmation, PropertyNoStop, "stops its vehicle"},
+	"return of OCPP chargers after a restore":    {Features{HasOCPP: true}, (*world).runReturnOfStations, PropertyNoStop, "is sent 0 A"},
 }
 
 func TestKnownFaults(t *testing.T) {

@@ -89,6 +89,12 @@ var directedMutations = []directedMutation{
 	{selectSequence("restore that loses a secured cap"), mutation{"S15 witness omits a lost cap", []edit{
 		{"internal/controller/core/reconciler/witness.go", "if !rule.HasCap() ||", "if true ||"},
 	}}},
+	{selectSequence("restore with an outdated witness"), mutation{"S15 outdated witness stands for its successor", []edit{
+		{"internal/controller/core/authority/lost_caps.go", "a.generationRevision != 0 && epoch > a.witnessedEpoch", "false"},
+	}}},
+	{selectSequence("restore with an outdated witness"), mutation{"S15 edit forgets that a witness is outdated", []edit{
+		{"internal/controller/core/authority/edit.go", "next.ObserveLostEpoch(a.lostEpoch)", ""},
+	}}},
 	{selectSequence("restore that loses a removed charger"), mutation{"S15 depot is released without a charger that its witness has counted", []edit{
 		{restoreWitnessesFile, "case home == nil || len(", "case home == nil:\n\t\tcase len("},
 	}}},

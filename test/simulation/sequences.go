@@ -42,6 +42,7 @@ var sequences = map[string]sequence{
 	"earlier start of a total":                    {Features{HasTotals: true}, (*world).runEarlierStartOfTotal},
 	"restore that loses a secured cap":            {Features{HasSecondPath: true}, (*world).runLostScheduledCap},
 	"restore before a secured cap":                {Features{HasSecondPath: true}, (*world).runRestoreBeforeSecuredCap},
+	"restore with an outdated witness":            {Features{HasSecondPath: true}, func(w *world) { w.runOutdatedWitness(false) }},
 	"restore that loses a removed charger":        {Features{HasEdits: true}, func(w *world) { w.runForgottenCharger(true) }},
 	"second replacement after a restore":          {Features{HasEdits: true}, func(w *world) { w.runSecondReplacement(true) }},
 	"move from a held depot to a released one":    {Features{HasEdits: true}, (*world).runMoveToReleasedDepot},

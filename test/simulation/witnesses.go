@@ -210,3 +210,40 @@ func (w *world) runAdditionToVerifiedDepot() {
 	})
 	w.runUntil(w.now + raceDuration)
 }
+
+// runOutdatedWitness loses a cap that only the successor of a cut-off owner has secured. That successor ends with the store, and the former owner survives (S15).
+func (w *world) runOutdatedWitness(restartsGateways bool) {
+	w.takeBackup()
+	former := w.drawDevice().slot.owner
+	if former == nil {
+		return
+	}
+	restoreTime := w.now + w.drawDuration(6*time.Second, 12*time.Second)
+	w.blockSide(1<<former.node, restoreTime, true)
+	w.runUntil(w.now + 3*time.Second)
+	amps, delay := w.drawBindingAmps(), w.drawDuration(10*time.Second, 80*time.Second)
+	start := w.now + delay
+	w.saveBindingCap("lost", amps, delay)
+	w.runUntil(restoreTime)
+	secured := w.listSecuredCaps("lost")
+	for index, c := range w.controllers {
+		if c != former {
+			c.stop()
+			w.startController(index)
+		}
+	}
+	for index := 0; restartsGateways && index < gatewayCount; index++ {
+		w.gateways[index].stop()
+		w.startGateway(index)
+	}
+	w.restoreIncompleteBackup()
+	if w.drawBool(0.5) {
+		w.runUntil(w.now + 2*time.Second)
+		w.editTopology(func(edited *wiring) {
+			for _, depot := range edited.depots {
+				depot.Labels = map[string]string{"edit": "repeated"}
+			}
+		})
+	}
+	w.checkCapsAfterRestore(secured, amps, start)
+}

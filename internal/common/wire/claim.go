@@ -17,5 +17,5 @@ func (c *Claim) OmitChargers() *Claim {
 	if len(c.Digest) == 0 {
 		return c
 	}
-	return &Claim{DepotId: c.DepotId, Epoch: c.Epoch, Digest: c.Digest, OmitsChargers: true}
+	return &Claim{DepotId: c.DepotId, Epoch: c.Epoch, Digest: c.Digest, OmitsChargers: true, GenerationRevision: c.GenerationRevision}
 }

@@ -38,9 +38,13 @@ type Authority struct {
 	layoutRevision unit.Revision
 	// isUnconfirmed is set after a restore, whose ratings and rules may be out of date (S15).
 	isUnconfirmed bool
-	// lostCaps and editRevision are as in a wire.Assignment.
-	lostCaps     *wire.LostCaps
-	editRevision unit.Revision
+	// lostEpoch is the highest argument of ObserveLostEpoch.
+	lostEpoch unit.Epoch
+	// These four are as in a wire.Assignment, except after ObserveLostEpoch.
+	generationRevision unit.Revision
+	witnessedEpoch     unit.Epoch
+	lostCaps           *wire.LostCaps
+	editRevision       unit.Revision
 	// isFromBackup is set if no owner had written to the depot between a restore and this authority.
 	isFromBackup bool
 	unknownSteps unknownStepState
@@ -86,22 +90,24 @@ func New(config Config, now unit.Instant, start Epoch) *Authority {
 func newAuthority(config Config, now unit.Instant, start Epoch) *Authority {
 	assignment, count := start.Update.Assignment, len(start.Layout.Chargers)
 	a := &Authority{
-		config:         config,
-		depotID:        start.Update.DepotId,
-		epoch:          unit.Epoch(start.Update.Epoch),
-		layoutRevision: unit.Revision(max(assignment.EditRevision, start.Update.Epoch)),
-		isUnconfirmed:  assignment.IsUnconfirmed,
-		lostCaps:       assignment.LostCaps,
-		editRevision:   unit.Revision(assignment.EditRevision),
-		isFromBackup:   assignment.AreSumCeilingsOutdated,
-		layout:         start.Layout,
-		policy:         start.Policy,
-		clock:          start.Clock,
-		ledger:         ledger.New(start.Layout, start.Clock, start.BaseLoad, start.Policy.WorstBaseLoad),
-		chargers:       make([]Charger, count),
-		readings:       readingState{end: unit.DistantPast},
-		writer:         newWriter(count),
-		site:           newSiteState(start),
+		config:             config,
+		depotID:            start.Update.DepotId,
+		epoch:              unit.Epoch(start.Update.Epoch),
+		layoutRevision:     unit.Revision(max(assignment.EditRevision, start.Update.Epoch)),
+		isUnconfirmed:      assignment.IsUnconfirmed,
+		lostCaps:           assignment.LostCaps,
+		editRevision:       unit.Revision(assignment.EditRevision),
+		generationRevision: unit.Revision(assignment.GenerationRevision),
+		witnessedEpoch:     unit.Epoch(assignment.WitnessedEpoch),
+		isFromBackup:       assignment.AreSumCeilingsOutdated,
+		layout:             start.Layout,
+		policy:             start.Policy,
+		clock:              start.Clock,
+		ledger:             ledger.New(start.Layout, start.Clock, start.BaseLoad, start.Policy.WorstBaseLoad),
+		chargers:           make([]Charger, count),
+		readings:           readingState{end: unit.DistantPast},
+		writer:             newWriter(count),
+		site:               newSiteState(start),
 	}
 	for index := range a.chargers {
 		c, config := &a.chargers[index], &a.layout.Chargers[index]

@@ -19,6 +19,7 @@ const NewCharger = -1
 func (a *Authority) Edit(now unit.Instant, edit Epoch) (next *Authority, previousIndexes []int) {
 	next = newAuthority(a.config, now, edit)
 	next.writer.lastNumber = a.writer.lastNumber
+	next.ObserveLostEpoch(a.lostEpoch)
 	previousIndexes = slices.Repeat([]int{NewCharger}, len(next.chargers))
 	for index := range next.chargers {
 		c := &next.chargers[index]

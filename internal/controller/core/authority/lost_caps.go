@@ -13,6 +13,18 @@ func (a *Authority) GetLostCaps() *wire.LostCaps {
 	return a.lostCaps
 }
 
+// GetGenerationRevision returns 0 unless an unconfirmed restore may lack writes.
+func (a *Authority) GetGenerationRevision() unit.Revision {
+	return a.generationRevision
+}
+
+// ObserveLostEpoch takes an epoch from before the restore. If it is later than that of every witness, any cap may be lost.
+func (a *Authority) ObserveLostEpoch(epoch unit.Epoch) {
+	if a.lostEpoch = max(a.lostEpoch, epoch); a.generationRevision != 0 && epoch > a.witnessedEpoch {
+		a.lostCaps = &wire.LostCaps{}
+	}
+}
+
 // GetEditRevision returns the revision of the depot's latest edit.
 func (a *Authority) GetEditRevision() unit.Revision {
 	return a.editRevision

@@ -24,6 +24,7 @@ type claimRenewal struct {
 func (r *Reconciler) buildClaim(epoch uint64) {
 	r.claim, r.claimRenewal.isNeeded = &wire.Claim{DepotId: r.depotID, Epoch: epoch, ChargerIds: make([]string, len(r.chargers))}, false
 	r.claimRenewal.planned = nil
+	r.claim.GenerationRevision = uint64(r.authority.GetGenerationRevision())
 	for index := range r.chargers {
 		r.claim.ChargerIds[index] = r.layout.Chargers[index].ID
 		if devices := r.authority.GetCharger(index).GetClaimedDevices(); devices != nil {

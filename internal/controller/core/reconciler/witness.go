@@ -2,6 +2,7 @@ package reconciler
 
 import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
 // AppendWitness describes this epoch to a restored store (S15), if it is from before that restore and no assertion has failed.
@@ -22,6 +23,13 @@ func (r *Reconciler) AppendWitness(witnesses []*wire.EpochWitness, request *wire
 		}
 	}
 	return append(witnesses, witness)
+}
+
+// ObserveLostEpoch takes that of a wire.Attachment, and precedes its Attach. A witness that was cut off may not know of its successor's caps.
+func (r *Reconciler) ObserveLostEpoch(epoch uint64) {
+	if r.failure == nil {
+		r.authority.ObserveLostEpoch(unit.Epoch(epoch))
+	}
 }
 
 // findLostCaps returns nil if the restored store has every scheduled cap of the depot.

@@ -16,6 +16,8 @@ type claim struct {
 	stream *Stream
 	// ownedEpoch is that of the depot's owner in the directory, or 0 without one.
 	ownedEpoch uint64
+	// lostEpoch is as in a wire.Attachment.
+	lostEpoch uint64
 }
 
 // isReachable reports whether the claim has a stream, and the directory shows no later owner.
@@ -32,11 +34,25 @@ type listing struct {
 	digest     []byte
 }
 
+// getEpochBefore returns the lostEpoch of the next claim, which has generationRevision. l may be nil.
+func (l *listing) getEpochBefore(generationRevision uint64) uint64 {
+	switch {
+	case l == nil || generationRevision == 0:
+		return 0
+	case l.epoch < generationRevision:
+		return l.epoch
+	}
+	return l.lostEpoch
+}
+
 func (r *Router) handleClaim(stream *Stream, message *wire.Claim) {
 	previous := r.claimsByDepot[message.DepotId]
 	hasSameChargers := previous != nil && len(message.Digest) > 0 && bytes.Equal(message.Digest, previous.digest)
 	if hasSameChargers {
-		message = &wire.Claim{DepotId: message.DepotId, Epoch: message.Epoch, ChargerIds: previous.chargerIDs, Devices: previous.devices, Digest: previous.digest}
+		message = &wire.Claim{
+			DepotId: message.DepotId, Epoch: message.Epoch, GenerationRevision: message.GenerationRevision,
+			ChargerIds: previous.chargerIDs, Devices: previous.devices, Digest: previous.digest,
+		}
 	} else if message.OmitsChargers {
 		stream.unknownDigestDepotIDs, stream.isUplinkDue = append(stream.unknownDigestDepotIDs, message.DepotId), true
 		return
@@ -61,6 +77,7 @@ func (r *Router) handleClaim(stream *Stream, message *wire.Claim) {
 		return
 	}
 	next := &claim{depotID: message.DepotId, epoch: message.Epoch, stream: stream, ownedEpoch: r.directory.getOwnedEpoch(message.DepotId)}
+	next.lostEpoch = previous.getEpochBefore(message.GenerationRevision)
 	// A higher epoch changes no route unless several depots list one of the chargers.
 	if hasSameChargers && !slices.ContainsFunc(previous.chargerIDs, func(id string) bool { return r.outrankedClaims[id] != nil }) {
 		previous.claim = next

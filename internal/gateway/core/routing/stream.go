@@ -176,6 +176,7 @@ func appendChanges(message *wire.RelayUplink, stream *Stream, c *connection, rel
 			Capabilities: c.capabilities,
 			DepotId:      owner.depotID,
 			Epoch:        owner.epoch,
+			LostEpoch:    owner.lostEpoch,
 			ChargerId:    c.chargerID,
 			DeviceId:     c.deviceID,
 			IsStandby:    c.isStandby,

@@ -52,6 +52,7 @@ func (s *State) isDepotUnconfirmed(depotID string) bool {
 func (s *State) markUnconfirmed(assignment *wire.Assignment, depotID string) {
 	assignment.IsUnconfirmed = s.isDepotUnconfirmed(depotID)
 	assignment.LostCaps = s.getLostCaps(depotID)
+	assignment.GenerationRevision, assignment.WitnessedEpoch = s.getWitnessedRange(depotID)
 }
 
 // holdAllDepots discards the evidence of earlier holds, which may be outdated too.

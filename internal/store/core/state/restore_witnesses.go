@@ -9,6 +9,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/fleet"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // No charger or meter can show what else a restore has lost: a device that is cut off, or a scheduled cap that has sent no step.
@@ -55,6 +56,14 @@ func (s *State) getLostCaps(depotID string) *wire.LostCaps {
 	return &wire.LostCaps{}
 }
 
+// getWitnessedRange returns those two fields of a wire.Assignment.
+func (s *State) getWitnessedRange(depotID string) (generationRevision, witnessedEpoch uint64) {
+	if !s.recovery.GetMayLackWrites() || s.isReplaying(migrate.UncheckedWitnesses) {
+		return 0, 0
+	}
+	return s.recovery.GenerationRevision, slices.Max(append([]uint64{0}, s.getWitnessedDepot(depotID).GetEpochs()...))
+}
+
 // buildWitnessRequest returns nil unless the latest restore may lack writes.
 func (s *State) buildWitnessRequest() *wire.WitnessRequest {
 	if s.witnesses == nil {
@@ -79,11 +88,17 @@ func (s *State) applyWitnesses(witnesses []*wire.EpochWitness) {
 		if witness.Epoch < witnessed.MinEpoch || slices.Contains(witnessed.Epochs, witness.Epoch) {
 			continue
 		}
+		_, previousEpoch := s.getWitnessedRange(witness.DepotId)
 		witnessed.Epochs = append(witnessed.Epochs, witness.Epoch)
+		// Gateways know an edited depot by the revision of that edit.
+		if witness.EditRevision > witness.Epoch && !s.isReplaying(migrate.UncheckedWitnesses) {
+			witnessed.Epochs = append(witnessed.Epochs, witness.EditRevision)
+		}
 		if witness.GenerationRevision == s.witnesses.Gap.GenerationRevision {
 			witnessed.HasWitness, witnessed.LostCaps = true, witnessed.LostCaps.Merge(witness.LostCaps)
 		}
-		if s.witnesses.Depots[index] = witnessed; !s.getLostCaps(witness.DepotId).EqualVT(previousCaps) {
+		s.witnesses.Depots[index] = witnessed
+		if _, epoch := s.getWitnessedRange(witness.DepotId); epoch != previousEpoch && witnessed.HasWitness || !s.getLostCaps(witness.DepotId).EqualVT(previousCaps) {
 			changedIDs = append(changedIDs, witness.DepotId)
 		}
 		s.holdForDevices(witness.DepotId, s.listUndrainedDevices(witness, witnessed))

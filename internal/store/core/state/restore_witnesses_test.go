@@ -190,3 +190,17 @@ func TestLateWitnessMissesNoChargerThatHasDrainedBeforeASecondRestore(t *testing
 	}
 	knownbug.ExpectFailure(t, "second-restore-forgets-drain", "held again", failure)
 }
+
+// Otherwise the owner would take the later witness's epoch, which the gateways have seen, for one without a witness.
+func TestOwnerLearnsOfEachLaterWitness(t *testing.T) {
+	h := newAnsweredHarness(t)
+	former, successor := h.newWitness("north"), h.newWitness("north")
+	successor.Epoch, successor.EditRevision = former.Epoch+1, former.Epoch+2
+	h.applyWitness(former)
+	require.Equal(t, former.Epoch, h.getDepot("north").assignment.WitnessedEpoch)
+
+	h.applyWitness(successor)
+
+	assert.Equal(t, successor.EditRevision, h.getDepot("north").assignment.WitnessedEpoch)
+	assert.Equal(t, successor.GenerationRevision, h.getDepot("north").assignment.GenerationRevision)
+}
