@@ -35,6 +35,7 @@ If the owner has ended together with the stores and their logs, the information 
 
 - In one execution, a charger is added, gets a fallback, is cut off and is removed. In the other, nothing happens. The backup, the admin's present topology and every reachable charger are the same in both,
   once those have rebooted. The second must release the depot at the confirmation, so the first does too. Two replacements of one device are alike. The review names such depots, and the known fault remains for them.
+  A gateway that has outlived the restore does differ: its last claim lists the added charger. I did not use that. A claim has neither exposures nor the devices of native chargers, so it would hold depots for drained chargers, and miss a replacement.
 - In one execution, a cap is saved for a minute later, and is secured by the leases without any new grant. In the other, none is saved. Again all survivors are the same. A renewal breaks the cap in the first, and none
   stops vehicles in the second. Safety decides, so those depots get no renewal. That matters only if the restore takes less than a lease.
 
