@@ -245,5 +245,10 @@ func (w *world) runOutdatedWitness(restartsGateways bool) {
 			}
 		})
 	}
+	// The oracle's exposures are those of the latest event, and a vehicle may have settled since.
+	w.runUntil(start)
+	for _, d := range w.devices {
+		w.oracle.updateExposure(d)
+	}
 	w.checkCapsAfterRestore(secured, amps, start)
 }
