@@ -3,8 +3,10 @@ package api
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net/http"
+	"strconv"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/pkg/client"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 func TestInvalidReadingsAreRefusedWithTheirCause(t *testing.T) {
@@ -78,4 +81,20 @@ func TestRoundingOfAReadingIsMeasured(t *testing.T) {
 	t.Parallel()
 	assert.EqualValues(t, 800+500, measureRounding([]byte(`{"amps": [0.2, -9.5, 7], "sequence": 3}`)))
 	assert.Zero(t, measureRounding([]byte(`{"watts": [0.2, 1, 1]}`)))
+}
+
+func TestKnownFaultOfADelayedReadingWithoutADeadline(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	meter := client.New(f.admin.BaseURL, f.admin.Token)
+	meter.HTTPClient = &http.Client{Transport: roundTripFunc(func(request *http.Request) (*http.Response, error) {
+		request.Header.Del(client.DeadlineHeader)
+		request.Header.Set("Ampgrant-Call-Time", strconv.FormatInt(time.Now().Add(-30*time.Second).UnixMicro(), 10))
+		return f.admin.HTTPClient.Transport.RoundTrip(request)
+	})}
+	var failure error
+	if _, err := meter.PutBaseLoad(t.Context(), "north", "main", client.Reading{Amps: []float64{2, 2, 2}}, client.WriteOptions{}); err == nil {
+		failure = errors.New("a reading from 30 s ago is saved")
+	}
+	knownbug.ExpectFailure(t, "delayed reading without a deadline", "is saved", failure)
 }

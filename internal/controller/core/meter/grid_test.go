@@ -2,6 +2,7 @@ package meter_test
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 const (
@@ -154,4 +156,33 @@ func TestCutBeforeTheFirstReadingsProvesNoLoadAboveTheMaximum(t *testing.T) {
 		estimates = append(estimates, estimate.Amps[0])
 	}
 	assert.Equal(t, []int32{250, 250, 250, 250, 250, 250, 370, 370}, estimates)
+}
+
+// checkLastEstimate has a vehicle whose samples stay at 100 A. It draws 60 A at each reading from the 30th second on.
+func checkLastEstimate(t *testing.T, baseLoadAmps int32, lastSecond int) error {
+	var estimator meter.GridEstimator
+	var baseLoad []int32
+	for second := range lastSecond + 1 {
+		recordChargers(&estimator, second, 100, newPromptDraw(100))
+		readingAmps := baseLoadAmps + 100
+		if second >= 30 {
+			readingAmps -= 40
+		}
+		estimate, err := estimator.Estimate(convertSecond(second), &wire.Reading{Amps: slices.Repeat([]int32{readingAmps}, 3)}, newGridCircuit(baseLoad))
+		require.NoError(t, err)
+		baseLoad = estimate.Amps
+	}
+	if baseLoad[0] < baseLoadAmps {
+		return fmt.Errorf("a base load of %d A counts as %d A", baseLoadAmps, baseLoad[0])
+	}
+	return nil
+}
+
+func TestKnownFaultOfDipsThatNoSampleShows(t *testing.T) {
+	knownbug.ExpectFailure(t, "dips between samples at a grid meter", "counts as 60 A", checkLastEstimate(t, 100, 70))
+}
+
+func TestKnownFaultOfATaperBesideALoadAboveTheMaximum(t *testing.T) {
+	require.NoError(t, checkLastEstimate(t, 200, 31), "within the maximum")
+	knownbug.ExpectFailure(t, "taper beside a load above the maximum at a grid meter", "counts as 260 A", checkLastEstimate(t, 300, 31))
 }
