@@ -1089,8 +1089,10 @@ type Token struct {
 	Group string `protobuf:"bytes,50,opt,name=group,proto3" json:"group,omitempty"`
 	// Set for the token of a person's sign-on, to the tokens of the groups from which it has its rights.
 	GroupTokenIds []string `protobuf:"bytes,51,rep,name=group_token_ids,json=groupTokenIds,proto3" json:"group_token_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// For a person's token, how far the identity provider's clock was at least ahead of the store's. The store sets it, from version 6 on.
+	ProviderLeadMicros int64 `protobuf:"varint,200,opt,name=provider_lead_micros,json=providerLeadMicros,proto3" json:"provider_lead_micros,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Token) Reset() {
@@ -1191,6 +1193,13 @@ func (x *Token) GetGroupTokenIds() []string {
 		return x.GroupTokenIds
 	}
 	return nil
+}
+
+func (x *Token) GetProviderLeadMicros() int64 {
+	if x != nil {
+		return x.ProviderLeadMicros
+	}
+	return 0
 }
 
 // Caller identifies the token whose secret an api node has verified.
@@ -3475,7 +3484,7 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"is_refused\x18\r \x01(\bR\tisRefused\x122\n" +
 	"\x15confirmed_rewired_ids\x18\x0e \x03(\tR\x13confirmedRewiredIdsB\x0e\n" +
-	"\f_if_revision\"\xa5\x03\n" +
+	"\f_if_revision\"\xd8\x03\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12#\n" +
@@ -3487,7 +3496,8 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\vis_disabled\x18\x8c\x01 \x01(\bR\n" +
 	"isDisabled\x12\x14\n" +
 	"\x05group\x182 \x01(\tR\x05group\x12&\n" +
-	"\x0fgroup_token_ids\x183 \x03(\tR\rgroupTokenIds\x1a9\n" +
+	"\x0fgroup_token_ids\x183 \x03(\tR\rgroupTokenIds\x121\n" +
+	"\x14provider_lead_micros\x18\xc8\x01 \x01(\x03R\x12providerLeadMicros\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"P\n" +

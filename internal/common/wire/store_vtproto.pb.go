@@ -423,6 +423,7 @@ func (m *Token) CloneVT() *Token {
 	r.ExpiresUnixMicros = m.ExpiresUnixMicros
 	r.IsDisabled = m.IsDisabled
 	r.Group = m.Group
+	r.ProviderLeadMicros = m.ProviderLeadMicros
 	if rhs := m.SecretSha256; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1967,6 +1968,9 @@ func (this *Token) EqualVT(that *Token) bool {
 		}
 	}
 	if this.IsDisabled != that.IsDisabled {
+		return false
+	}
+	if this.ProviderLeadMicros != that.ProviderLeadMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4307,6 +4311,13 @@ func (m *Token) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ProviderLeadMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProviderLeadMicros))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.IsDisabled {
 		i--
@@ -7014,6 +7025,9 @@ func (m *Token) SizeVT() (n int) {
 	}
 	if m.IsDisabled {
 		n += 3
+	}
+	if m.ProviderLeadMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProviderLeadMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10511,6 +10525,25 @@ func (m *Token) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDisabled = bool(v != 0)
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProviderLeadMicros", wireType)
+			}
+			m.ProviderLeadMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProviderLeadMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
