@@ -44,6 +44,7 @@ The sample of the most loaded phase must not be subtracted from all three. With 
 The window took the highest of many readings to remove the error of any one. That failed for a slow meter, whose window has two, and for a sample older than the window.
 The simulation had neither. `TestGridMeterSchedules` holds the base load constant and varies the meter's period, delay and unit, the voltage, the sample intervals, tapers, plug events and takeovers.
 Before the change, 10 of its first 200 schedules had an estimate below the load or above its maximum.
+Random plug events rarely hit two successive readings, and the mutation without the rule for a fall survived 4,000 schedules. So half of the slow meters now get an arrival before each reading.
 
 | What a fall subtracts | Verdict |
 |---|---|

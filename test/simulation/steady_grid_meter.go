@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/pkg/charger"
 )
 
 const (
@@ -82,6 +83,10 @@ func (w *world) runSteadyGridMeter() {
 		d.omitsCurrent = w.drawBool(0.2)
 	}
 	w.schedulePeriodic(gridMeasurementPeriod, nil, func() { g.measurements = append(g.measurements, w.measureGrid()) })
+	if m.period > maxGridReadingDelay && w.drawBool(0.5) {
+		w.plugVehiclesBeforeReadings()
+		return
+	}
 	meanInterval := drawOne(w.scheduler, time.Second, 5*time.Second, 20*time.Second)
 	for end := w.now + 150*time.Second + 2*m.period; w.now < end && w.oracle.violation == nil; {
 		w.runUntil(w.now + w.drawDuration(0, 2*meanInterval))
@@ -95,5 +100,21 @@ func (w *world) runSteadyGridMeter() {
 			d.taperedUntil = w.now + minTaperDuration
 			d.setDemand(w.drawDemand())
 		}
+	}
+}
+
+// plugVehiclesBeforeReadings has all vehicles arrive while each reading of a slow meter is on its way, and leave after it.
+func (w *world) plugVehiclesBeforeReadings() {
+	g := w.gridMeter
+	setDemands := func(maxAmps int32) {
+		for _, d := range w.devices {
+			d.setDemand(charger.Demand{MaxAmps: maxAmps})
+		}
+	}
+	for range 6 {
+		setDemands(0)
+		w.runUntil(max(g.sentAt+g.period-w.drawDuration(0, g.maxDelay), w.now))
+		setDemands(32)
+		w.runUntil(w.now + g.maxDelay + 2*meterPeriod)
 	}
 }
