@@ -12,7 +12,7 @@ The invariant is now: **a recovery keeps all that either group acknowledged befo
 | The group that the recovered state names | An undo with an earlier backup found only the abandoned group, and dropped all later bills. |
 | Merge all groups | Rejected without a trial. Two outboxes cannot be merged, since each may have delivered what the other holds. |
 | Each group stores its ancestors' positions | Rejected. It answers only whether to warn, which one time in `RecordGroup` does too. |
-| **The latest group that any given control state of this cluster names** | Chosen. Revisions order the generations, since each starts at the wall clock. A recovery that nobody has used yields to the members of an earlier one. |
+| **The latest group that any given control state of this cluster names** | Chosen. Revisions order the generations, since each starts at the wall clock. It yields to an earlier copy that has more than it imported; [my first rule for that](bugs/operator-second-restore-keeps-older-records.md) lost a newer backup's records. |
 
 That was not enough for the undo of a recovery, which moves the naming state away. So each import also writes `provenance.json`, with the cluster's origin and its own time. Such a group counts if it has a later committed entry than the named ones.
 

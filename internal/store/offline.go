@@ -11,6 +11,8 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/facts"
+	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 	"github.com/veltra-depots/ampgrant/internal/store/records"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
@@ -96,7 +98,10 @@ func (d recoveredData) createGeneration(members []RecoveredMember, verdict *Verd
 		return Recovery{}, err
 	}
 	*verdict, recovery.Warnings = d.judge()
-	if err = d.startGeneration(&recovery); err == nil {
+	if err = d.startGeneration(&recovery); err == nil && group != nil {
+		err = confirmImportedFacts(recovered, members[0].DataDirectory, group.Id)
+	}
+	if err == nil {
 		recovered.SetRecordGroup(group, d.records.getFormatVersion())
 		recovery.ArchiveDirectories, err = replica.ReplaceCluster(dataDirectories, recovery.ClusterID, addresses, recovered.TakeSnapshot().Encode)
 	}
@@ -125,6 +130,15 @@ func (d recoveredData) startGeneration(recovery *Recovery) (err error) {
 	}
 	recovery.Revision, recovery.Token = d.state.GetRevision(), bearer
 	return nil
+}
+
+// confirmImportedFacts removes the facts that the imported group has. A replay keeps all since its base, which may be many times the state.
+func confirmImportedFacts(recovered *state.State, dataDirectory, groupID string) error {
+	return records.ReadImportedCollection(dataDirectory, groupID, facts.Collection, func(reader kv.Reader) error {
+		positions, err := recovered.CopyPendingFacts().ListPositions(reader)
+		recovered.ConfirmFacts(positions)
+		return err
+	})
 }
 
 func indexAddresses(members []RecoveredMember) (map[string]string, error) {

@@ -66,7 +66,7 @@ func PlanOverride(dataDirectories []string) (*OverridePlan, error) {
 	}
 	plan := compareLogs(best, logs)
 	plan.SkippedDirectories, plan.SourceRevision = skipped, best.state.GetRevision()
-	plan.recovered = recoveredData{best.state, plan.Verdict, newRecordPlan(best.state, nil, logs)}
+	plan.recovered = recoveredData{best.state, plan.Verdict, newRecordPlan(best.state, nil, nil, logs)}
 	if err := plan.recovered.records.readDirectories(dataDirectories); err != nil {
 		return nil, err
 	}

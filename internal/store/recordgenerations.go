@@ -103,3 +103,14 @@ func (g *recordGeneration) judgeBestSource() (verdict Verdict, betterMember stri
 func (g *recordGeneration) continues(earlier *recordGeneration) bool {
 	return g.state != nil && earlier.state != nil && g.state.Continues(earlier.state)
 }
+
+// getImportedCount is at least the entry count at which the group has started, and equals it until its log has a checkpoint. It needs a source.
+func (g *recordGeneration) getImportedCount() uint64 {
+	count := g.sources[0].position.EntryCount
+	for _, stopped := range g.replicas {
+		if stopped.Log != nil {
+			count = min(count, stopped.Log.Start.EntryCount)
+		}
+	}
+	return count
+}

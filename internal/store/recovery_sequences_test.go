@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"bytes"
 	"context"
 	"flag"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store"
+	"github.com/veltra-depots/ampgrant/internal/store/archive"
 	"github.com/veltra-depots/ampgrant/internal/store/recordclient"
 )
 
@@ -334,4 +336,64 @@ func TestUndoOfARecoveryKeepsItsRecordsOrNamesThem(t *testing.T) {
 	_, lostIDs := m.recoverCluster(targets, "", false)
 
 	require.Equal(t, []string{"rule-1"}, lostIDs)
+}
+
+func TestRestoreOfANewerBackupReplacesTheRecordsOfAnOlderOne(t *testing.T) {
+	for _, isUsed := range []bool{false, true} {
+		m := newRecoveryModel(t, 1, 0)
+		m.writeBothGroups()
+		newerPath, targets := m.takeBackup(), m.stopAllMembers()
+		require.NoError(t, os.RemoveAll(targets[0].DataDirectory))
+		if isUsed {
+			m.recoverCluster(targets, m.backupPaths[0], false)
+			m.writeBothGroups()
+			m.stopAllMembers()
+		} else {
+			restore(t, m.backupPaths[0], targets...)
+		}
+
+		recovery, lostIDs := m.recoverCluster(targets, newerPath, false)
+
+		require.NotContains(t, lostIDs, "bill-1")
+		require.Equal(t, isUsed, len(recovery.Warnings) > 0, recovery.Warnings)
+	}
+}
+
+func TestRestoreTakesItsBackupsRecordsIfALaterGenerationHasNone(t *testing.T) {
+	m := newRecoveryModel(t, 1, 0)
+	m.confirmRecovery(m.recoverCluster(m.stopAllMembers(), "", false))
+	targets := m.stopAllMembers()
+	require.NoError(t, os.RemoveAll(filepath.Join(targets[0].DataDirectory, "records")))
+
+	_, lostIDs := m.recoverCluster(targets, m.backupPaths[0], false)
+
+	require.Empty(t, lostIDs)
+}
+
+func TestRestoredStateKeepsNoFactThatItsRecordsHave(t *testing.T) {
+	const reason = "reason of a deleted rule"
+	c := newCluster(t, 1)
+	write := newCreateWrite("deleted", "safety")
+	write.GetRules().Operations[0].Rule.Reason = reason
+	backupPath := c.takeBackup()
+	c.saveWrite(write)
+	c.saveWrite(&wire.Write{TokenId: "admin", Change: &wire.Write_Rules{Rules: &wire.RuleBatch{Operations: []*wire.RuleOperation{{Id: "deleted"}}}}})
+	c.waitUntil(func() bool {
+		content, err := os.ReadFile(c.takeBackup())
+		require.NoError(t, err)
+		backup, err := archive.OpenBackup(bytes.NewReader(content), int64(len(content)))
+		require.NoError(t, err)
+		encoded, err := backup.ReadState()
+		return err == nil && !bytes.Contains(encoded, []byte(reason))
+	}, "the transfer of the audit entries")
+	targets := c.stopAllMembers()
+
+	restore(t, backupPath, targets...)
+
+	paths, err := filepath.Glob(filepath.Join(targets[0].DataDirectory, "raft/*/snapshot"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	snapshot, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	require.False(t, bytes.Contains(snapshot, []byte(reason)))
 }

@@ -67,8 +67,9 @@ func PlanRestore(path string, logDirectories []string, recordDirectories ...stri
 	}
 	if err == nil {
 		plan.recovered.logVerdict.SourceTime = getStateTime(plan.recovered.state)
+		backupState := plan.recovered.state
 		plan.continueWithBestLog(slices.Clone(logs))
-		plan.recovered.records = newRecordPlan(plan.recovered.state, plan.backedUpRecords, logs)
+		plan.recovered.records = newRecordPlan(plan.recovered.state, backupState, plan.backedUpRecords, logs)
 		err = plan.recovered.records.readDirectories(slices.Concat(logDirectories, recordDirectories))
 	}
 	if err != nil {

@@ -22,7 +22,9 @@ import (
 // recordPlan chooses the copy of the record store for a restore or override.
 type recordPlan struct {
 	recovered *state.State
-	backedUp  []*recordSource
+	// backupState is that of backedUp. It is nil in an override.
+	backupState *state.State
+	backedUp    []*recordSource
 	// directoryStates has the control state of each data directory, or nil if that is unreadable or of another cluster.
 	directoryStates map[string]*state.State
 	// supersededDirectories have a log whose successor may have left a group beside it.
@@ -37,8 +39,8 @@ type recordPlan struct {
 	warnings                                  []string
 }
 
-func newRecordPlan(recovered *state.State, backedUp []*recordSource, logs []*oldLog) *recordPlan {
-	plan := &recordPlan{recovered: recovered, backedUp: backedUp, directoryStates: map[string]*state.State{}}
+func newRecordPlan(recovered, backupState *state.State, backedUp []*recordSource, logs []*oldLog) *recordPlan {
+	plan := &recordPlan{recovered: recovered, backupState: backupState, backedUp: backedUp, directoryStates: map[string]*state.State{}}
 	for _, log := range logs {
 		plan.addLog(log)
 	}
@@ -87,7 +89,7 @@ func (p *recordPlan) addDirectories(directories []string) (hasChanged bool, err 
 
 // listGenerations returns the established groups, the latest first.
 func (p *recordPlan) listGenerations() (generations []*recordGeneration) {
-	states := slices.DeleteFunc(slices.AppendSeq([]*state.State{p.recovered}, maps.Values(p.directoryStates)), func(named *state.State) bool {
+	states := slices.DeleteFunc(slices.AppendSeq([]*state.State{p.recovered, p.backupState}, maps.Values(p.directoryStates)), func(named *state.State) bool {
 		return named == nil || !named.GetRecordGroup().GetIsEstablished()
 	})
 	slices.SortStableFunc(states, func(a, b *state.State) int { return cmp.Compare(b.GetRevision(), a.GetRevision()) })
@@ -139,7 +141,11 @@ func (p *recordPlan) choose() error {
 				p.lacksEarlierRecords = true
 				p.addWarning("the records of %s are not imported, although the later restore whose records are kept may have lost some of them", generation.sources[0].description)
 			}
-		case p.isAbandoned(generation, generations[index+1:]):
+		case len(generation.sources) > 0 && slices.ContainsFunc(generations[index+1:], func(earlier *recordGeneration) bool { return p.yields(generation, earlier) }):
+			if generation.sources[0].position.EntryCount > generation.getImportedCount() {
+				p.lacksLaterGeneration = p.lacksLaterGeneration || generation.state == nil || !generation.state.IsUnusedRecovery()
+				p.addWarning("the records of %s are from an earlier recovery that lacks those which are kept, so what it has stored since is not imported", generation.sources[0].description)
+			}
 		case generation.dropCorruptSources():
 			p.chosen, p.warnings = generation, append(p.warnings, generation.problems...)
 		default:
@@ -151,17 +157,24 @@ func (p *recordPlan) choose() error {
 	return nil
 }
 
-// isAbandoned reports whether generation is of a recovery that nobody has used, and the members of an earlier one are at hand.
-func (p *recordPlan) isAbandoned(generation *recordGeneration, earlier []*recordGeneration) bool {
-	return slices.ContainsFunc(earlier, func(other *recordGeneration) bool {
-		switch {
-		case len(other.sources) == 0 || other.sources[0].log == nil:
-			return false
-		case generation.state == nil:
-			return len(generation.sources) > 0 && !generation.sources[0].completeTime.After(other.sources[0].completeTime)
-		}
-		return generation.state.IsUnusedRecovery() && generation.group.Id != p.recovered.GetRecordGroup().GetId()
-	})
+// yields reports whether the best copy of earlier is taken instead of that of later, which must have one.
+func (p *recordPlan) yields(later, earlier *recordGeneration) bool {
+	// The check of a database is slow, so it runs only for a copy that would be taken.
+	return p.yieldsUnchecked(later, earlier) && earlier.dropCorruptSources() && p.yieldsUnchecked(later, earlier)
+}
+
+func (p *recordPlan) yieldsUnchecked(later, earlier *recordGeneration) bool {
+	if len(earlier.sources) == 0 {
+		return false
+	}
+	best, recoveredID := earlier.sources[0], p.recovered.GetRecordGroup().GetId()
+	// Entry counts go on across an import, so later lacks records of best. Only an admin who has confirmed later, and stays with it, has accepted that.
+	if best.committedCount >= later.getImportedCount() {
+		return later.state == nil || later.state.IsUnconfirmed() || earlier.group.Id == recoveredID
+	}
+	// An import that has stored nothing is no better than the members from which it was made, and their logs can prove more.
+	isAsComplete := best.log != nil && best.position.EntryCount+1 >= later.getImportedCount()
+	return isAsComplete && later.group.Id != recoveredID && later.sources[0].position.EntryCount == later.getImportedCount()
 }
 
 func (p *recordPlan) warnOfUnknownGroups(generations []*recordGeneration, directories []string) {

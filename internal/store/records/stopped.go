@@ -14,6 +14,8 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/collection"
+	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
 )
 
@@ -188,4 +190,13 @@ func ExportNothing(output io.Writer) error {
 		return err
 	}
 	return writer.writeEnd(newPosition(""))
+}
+
+// ReadImportedCollection is Store.ReadCollection for a group that Import has just created in dataDirectory.
+func ReadImportedCollection(dataDirectory, groupID, name string, read func(kv.Reader) error) error {
+	imported := &Stopped{Path: buildGroupPath(dataDirectory, groupID)}
+	if err := imported.readDatabase(groupID); err != nil {
+		return err
+	}
+	return imported.useDatabase(func(source engineReader) error { return read(collection.NewReader(source, name)) })
 }

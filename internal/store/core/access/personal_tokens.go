@@ -45,8 +45,19 @@ func (t *Table) ListPersonalTokens() []*wire.Token {
 }
 
 // RecordPersonRevocation follows an admin's revocation of personal. It keeps the latest MaxPersonalTokenCount people.
-func (t *Table) RecordPersonRevocation(personal *wire.Token, unixMicros int64) {
-	name := GetPersonName(personal)
+// ID tokens are dated by the provider's clock, so it adds the greatest lead of that clock which the person's sign-ons have shown.
+func (t *Table) RecordPersonRevocation(personal *wire.Token, storeUnixMicros int64) {
+	name, unixMicros := GetPersonName(personal), storeUnixMicros
+	for _, other := range t.Tokens {
+		if other.IsPersonal() && GetPersonName(other) == name {
+			unixMicros = max(unixMicros, storeUnixMicros+other.ProviderLeadMicros)
+		}
+	}
+	for _, earlier := range t.PersonRevocations {
+		if earlier.Name == name {
+			unixMicros = max(unixMicros, earlier.UnixMicros)
+		}
+	}
 	others := slices.DeleteFunc(slices.Clone(t.PersonRevocations), func(revocation *wire.PersonRevocation) bool { return revocation.Name == name })
 	t.PersonRevocations = others[max(len(others)+1-MaxPersonalTokenCount, 0):]
 	t.PersonRevocations = append(t.PersonRevocations, &wire.PersonRevocation{Name: name, UnixMicros: unixMicros})

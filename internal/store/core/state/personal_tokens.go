@@ -41,6 +41,9 @@ func (s *State) createPersonalToken(caller, created *wire.Token, signOn *wire.Si
 	for _, stored := range ended {
 		s.removeToken(stored)
 	}
+	if isChecked {
+		created.ProviderLeadMicros = max(signOn.IssuedUnixMicros-s.rules.Clock.UnixMicros, 0)
+	}
 	s.addToken(created)
 	return &wire.WriteResult{Version: s.revision}
 }

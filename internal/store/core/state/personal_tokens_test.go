@@ -123,3 +123,23 @@ func TestPersonMayHaveMoreDepotsThanAGroup(t *testing.T) {
 	}
 	h.requireSaved(write)
 }
+
+func TestRevocationEndsEarlierIDTokensOfAProviderWhoseClockIsAhead(t *testing.T) {
+	h := newHarness(t)
+	h.createGroupToken("staff", token.RoleViewer)
+	newFastSignOn := func(id string) *wire.Write {
+		write := h.newCheckedSignOn(id, "staff")
+		write.SignOn.IssuedUnixMicros = h.now.Add(2 * time.Minute).UnixMicro()
+		return write
+	}
+	h.requireSaved(newFastSignOn("a~1"))
+	replayed := newFastSignOn("a~2")
+	h.advanceTime(5 * time.Second)
+	unused := newFastSignOn("a~3")
+	h.requireSaved(newTokenRevocation("admin", "a~1"))
+
+	h.requireRefused(replayed, wire.Refusal_CODE_UNAUTHENTICATED, "id_token")
+	h.requireRefused(unused, wire.Refusal_CODE_UNAUTHENTICATED, "id_token")
+	h.advanceTime(time.Second)
+	h.requireSaved(newFastSignOn("a~4"))
+}
