@@ -2,7 +2,7 @@
 //
 //	sudo go test ./test/cases -python /usr/bin/python3 -run TestOpenBugs/NAME -v
 //
-// It needs Python's cryptography, iproute2, nftables, strace and prometheus. A script exits with
+// It needs the packages that docs/known-faults.md lists. A script exits with
 // 0 if the behaviour is right, 1 if it is wrong and 2 if its setup fails, and its last line says why.
 // open_bugs.txt has the name of each script, its suite, and the text that its bug puts into that line.
 // The suite is default, or extended for a script that is slow or depends on a race or on the machine's speed.
