@@ -141,4 +141,11 @@ then; [docs/](../docs) describes it as it is.
 
 - [Why the fixes stopped converging](fix-convergence.md)
 - [The rare violations of a sweep, by cause](sweep-causes.md)
+- [What bounds the queues of facts](fact-queues.md)
+- [Offline sites in totals](offline-sites-in-totals.md)
+- [The age of a reading](reading-deadlines.md)
+- [The record store in a restore or override](restore-records.md)
+- [Sessions and events that no takeover changes](stable-records.md)
+- [Two Raft groups on the same members](two-groups.md)
+- [Running beside v0.5.0](version-6.md)
 - [The bug entries, by area](bugs/README.md)

@@ -23,6 +23,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 | [Dashboard](#dashboard) | 9 |
 | [Tests and open faults](#tests-and-open-faults) | 6 |
 | [After v0.4.0](#after-v040) | 3 |
+| [After v0.5.0](#after-v050) | 156 |
 
 ## OCPP: billing and the CSMS
 
@@ -467,3 +468,162 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [Chargers without trust rose into the overload of `max_overload_seconds`](lease-overload-without-trust.md)
 - [A successor reported a cap as enforced by a reading that had ended](successor-trusts-stale-reading.md)
 - [A paused OCPP charger lost its trust, and so counted above a cap](zero-samples-withdraw-trust.md)
+
+## After v0.5.0
+
+- [A boot that the gateway had given up blocked the charger's outbox](abandoned-boot-blocks-outbox.md)
+- [After an incomplete restore, sign-on failed with a wrong reason](api-sign-on-hides-disabled-group.md)
+- [A sign-on could undo a revocation](api-sign-on-outlasts-revocation.md)
+- [A dead connection to the identity provider could fail every sign-on](api-sign-on-reuses-dead-connection.md)
+- [A status token read readiness](api-status-token-reads-readiness.md)
+- [The energy report counted a reading's rounded amperes](base-load-watts-from-rounded-amperes.md)
+- [A billing message reached the CSMS twice under different ids](billing-copy-changes-message-id.md)
+- [Billing facts existed only in the memory of one connection](billing-in-connection-memory.md)
+- [The bridge never read a slow Modbus meter, and warned of every refusal](bridge-slow-meter-and-repeated-warnings.md)
+- [`BulkWriter` sent a write again after its call had ended](bulk-writer-repeats-ended-call.md)
+- [An abandoned reading was saved after an outage](clients-abandoned-reading-arrives-late.md)
+- [A float32 error code with a fraction was reported](clients-bridge-float32-error-code.md)
+- [A broker's keepalive let the bridge report old messages](clients-bridge-imposed-keepalive.md)
+- [An integer error code was reported over MQTT](clients-bridge-mqtt-integer-error-code.md)
+- [Other messages on a topic discarded readings](clients-bridge-other-message-drops-reading.md)
+- [A paused bridge reported old messages](clients-bridge-pause-reports-old-reading.md)
+- [A backlog had `rule.enforced` after that rule's deletion](clients-events-backlog-reorders-rule.md)
+- [An expired rule had no event](clients-events-omit-expired-rule.md)
+- [A departure at risk kept naming its former vehicle](clients-events-reassigned-departure-hides-risk.md)
+- [A removed depot's vehicles stayed plugged and at risk](clients-events-removed-depot-stays-plugged.md)
+- [A resumed stream used a depot's present labels](clients-events-replay-uses-present-labels.md)
+- [A stream with `tier` missed a rule of that tier](clients-events-tier-filter-misses-rule.md)
+- [A takeover announced a charging vehicle as not plugged in](clients-takeover-repeats-at-risk-event.md)
+- [A closed site's unreachable chargers filled a total for ever](closed-site-fills-total.md)
+- [The example configuration of Prometheus had three of six gateways](deploy-prometheus-omits-gateways.md)
+- [A depot's rename let a meter's fields rise without a confirmation](depot-rename-skips-meter-confirmation.md)
+- [An early remote stop reached the charger under the CSMS's transaction id](early-call-keeps-csms-id.md)
+- [Equal notifications of one second reached the CSMS as one](equal-notifications-merged.md)
+- [A gap repeated the previous event's cursor](events-gap-repeats-cursor.md)
+- [The repeat of an evicted write was applied twice if the client's clock was ahead](evicted-key-with-fast-clock.md)
+- [A later end of a total granted a site's current twice](extended-total-raises-budget.md)
+- [In a long outage, failed samples made the gateway disconnect a charger in a loop](failed-notifications-lock-out-charger.md)
+- [A faulty WebSocket handshake rejected an offline charger's billing messages](faulty-upgrade-rejects-billing.md)
+- [`cluster finalize` succeeded right after a store was killed](finalize-after-a-kill.md)
+- [A takeover gave a finished session to another vehicle](fleet-takeover-rewrites-session-vehicle.md)
+- [An abandoned connection reopened a session](gateway-abandoned-connection-reopens-session.md)
+- [A gateway that reached no store kept a deleted password](gateway-cut-off-gateway-keeps-deleted-password.md)
+- [A hung password file stopped a whole gateway](gateway-hung-password-file-stalls-cuts.md)
+- [A removed charger's session stayed running](gateway-removed-charger-session-stays-running.md)
+- [Chargers trust a revoked gateway key until they can learn of it](gateway-revoked-key-stays-trusted.md)
+- [A gateway without the stored passwords called a correct one wrong](gateway-unloaded-passwords-answer-401.md)
+- [A restore skipped a corrupt record database silently](leads-restore-skips-corrupt-records-silently.md)
+- [One flipped bit in a segment's header blocked the restore and the archiver](leads-segment-header-bit-blocks-restore.md)
+- [An owner's restart in an outage forgot that a planned charger had connected](leads-site-restart-forgets-planned-charger.md)
+- [SIGTERM during a site's registration left its depot without an owner](limits-site-sigterm-during-registration.md)
+- [A site node that got SIGTERM could leave its depot without an owner](limits-site-sigterm-leaves-delegation-open.md)
+- [A blocked driver charged on if the one remote stop was lost](lost-remote-stop-not-repeated.md)
+- [A low disk blocked the compaction of the history](low-disk-blocks-compaction.md)
+- [A lowered total stayed exceeded beside an offline site](lowered-total-ignores-offline-site.md)
+- [A billing call that could not be parsed was answered and dropped](malformed-billing-call-dropped.md)
+- [Merged labels hid parts of the history without a gap](merged-labels-hide-history.md)
+- [A new total gave out spare current that a slow charger still held](new-total-gives-held-spare-current.md)
+- [Four faults of billing and of OCPP limits that cannot be fixed](ocpp-billing-and-guard-limits.md)
+- [An inlet's energy register replaced the outlet's](ocpp-inlet-register-replaces-outlet.md)
+- [A late `Transaction.Begin` doubled a part of the depot's energy](ocpp-late-begin-sample-doubles-energy.md)
+- [The repeated stop of an earlier transaction ended the running session](ocpp-late-stop-ends-next-session.md)
+- [Sessions of a charger in local time were dated hours early](ocpp-local-time-misdates-session.md)
+- [A stop with the id -1 or a local id was not recorded](ocpp-local-transaction-id-loses-stop.md)
+- [A session whose stop was lost read `finished`](ocpp-missing-stop-reads-finished.md)
+- [Two stays at an offline charger became one session](ocpp-offline-stays-merge-into-one-session.md)
+- [A sample that overtook the charger's queue doubled energy](ocpp-overtaking-sample-doubles-energy.md)
+- [A start in one element for each phase added two thirds of the lifetime register](ocpp-per-phase-begin-counts-lifetime.md)
+- [A stop went to the wrong connector if two transactions had one id](ocpp-refused-starts-share-id.md)
+- [Any register value of an OCPP charger counted, for whichever transaction was running](ocpp-register-counts-any-value.md)
+- [A relative `Transaction.Begin` made a session count the meter's lifetime](ocpp-relative-begin-sample-counts-lifetime.md)
+- [After a restore, a finished session got the energy of later ones](ocpp-restore-adds-energy-to-finished-session.md)
+- [A second driver's authorization erased the first one's tag and start](ocpp-second-authorization-erases-first-start.md)
+- [The energy of two plugs with one meter counted twice](ocpp-shared-meter-doubles-energy.md)
+- [A connector without a vehicle showed power](ocpp-vacant-connector-shows-power.md)
+- [After an outage, the gateway started a transaction for an unauthorized vehicle](offline-departure-resumes-next-vehicle.md)
+- [An offline site filled a new total](offline-site-starves-new-total.md)
+- [One connector's old sample hid the overdraw of another for two minutes](old-sample-hides-overdraw.md)
+- [One OpenADR failure kept other caps from being saved](openadr-one-failure-blocks-caps.md)
+- [OpenADR reports were missing, or reported 0 kWh as measured](openadr-reports-missing-or-wrong.md)
+- [The archive lacked the records of a stopped replica, and its lag read 0](operator-archive-omits-records-of-stopped-replica.md)
+- [A charger whose id has a space could not be retired](operator-charger-id-with-space-cannot-be-retired.md)
+- [A provider's fast clock let an ID token outlast a revocation](operator-fast-provider-clock-undoes-revocation.md)
+- [An upgrade was finalized without a site node](operator-finalize-ignores-site-nodes.md)
+- [With the Helm chart, a CA rotation locked out native chargers](operator-helm-rotation-locks-out-chargers.md)
+- [After a finalization, an archiver of the previous release saved no base](operator-old-archiver-saves-no-base.md)
+- [A recovery dated its loss by the control log alone](operator-override-ignores-stale-record-replica.md)
+- [An override took an unfinished copy for an empty record store](operator-override-imports-empty-record-copy.md)
+- [An override took a deposed record leader's entries over committed ones](operator-override-prefers-deposed-record-leader.md)
+- [No admin could revoke the token of a person](operator-personal-token-cannot-be-revoked.md)
+- [After a power loss, the record store waited for a removed member](operator-power-loss-waits-for-removed-member.md)
+- [A repeated restore said that no write was lost](operator-repeated-restore-claims-no-loss.md)
+- [After a restore, gateways kept passwords that the store lacked](operator-restore-leaves-undeletable-password.md)
+- [A restored cluster offered a rollback that its records could not make](operator-restore-mixes-format-versions.md)
+- [After a restore, a stranger's vehicle was started under the depot's id tag](operator-restore-resumes-later-vehicle.md)
+- [After a restore, a discard deleted a message that was not in its export](operator-restore-reuses-billing-sequences.md)
+- [Stores that were restored from an archive started with a huge state](operator-restored-archive-inflates-state.md)
+- [A revoked token read live data through the topology preview](operator-revoked-token-previews-topology.md)
+- [The restore of the newest backup kept the records of an older one](operator-second-restore-keeps-older-records.md)
+- [The restore of an earlier backup dropped all newer records](operator-second-undo-drops-newest-records.md)
+- [An unreadable sector in a segment blocked the restore and the archiver](operator-segment-read-error-blocks-restore.md)
+- [A person whose groups had over 1,000 depots could not sign on](operator-sign-on-refuses-many-depots.md)
+- [The undo of a recovery dropped the bills that were answered since](operator-undone-recovery-drops-billing.md)
+- [A pause of a gateway withdrew its chargers' trust](paused-gateway-withdraws-trust.md)
+- [A charger that truthfully sampled 0 A lost its trust](paused-zero-samples-end-trust.md)
+- [A charger that emptied its queue of samples was disconnected for its rate](queued-samples-exceed-rate-limit.md)
+- [A reconnect to another gateway duplicated a billing message](reconnect-duplicates-billing.md)
+- [An edit reopened a finished session](record-edit-reopens-finished-session.md)
+- [A grid meter subtracted an outdated OCPP sample](record-grid-meter-subtracts-stale-sample.md)
+- [A moved charger recorded no more sessions](record-moved-charger-loses-energy.md)
+- [A reconnect to a new owner repeated plug events](record-reconnect-repeats-plug-events.md)
+- [A takeover counted a running session twice](record-takeover-doubles-energy.md)
+- [A driver whom the CSMS had refused charged on after a reconnect](refusal-lost-at-reconnect.md)
+- [A copy that is relayed while the outbox is unreachable is not marked](relayed-copy-is-not-marked.md)
+- [A rename skipped confirmations](rename-skips-confirmation.md)
+- [A gateway that restarted in an outage of the CSMS chose the wrong OCPP version](restart-in-outage-picks-wrong-version.md)
+- [A restore renewed leases on the word of an outdated witness](restore-relies-on-outdated-witness.md)
+- [After a restore, a failed write could delete the last profile of a model with two stack levels](restore-rewrites-only-profile.md)
+- [A scheduled total gave a site 0 A](scheduled-total-gives-site-nothing.md)
+- [A refused device reached the CSMS once at each gateway](second-device-reaches-csms.md)
+- [One vehicle took its neighbour's fallback below `max_overload_seconds`](seeds-offline-division-ignores-rating.md)
+- [A copied or stolen site node](site-copied-or-stolen.md)
+- [A site's truthful report was clamped](site-report-clamped-below-hardware-maximum.md)
+- [A high voltage became an observed maximum](sites-grid-meter-in-watts-latches-false-maximum.md)
+- [True grid readings were refused after OCPP vehicles had tapered](sites-grid-meter-refuses-true-readings.md)
+- [The store dropped a site's spooled sessions](sites-late-spool-drops-sessions.md)
+- [A moved charger lost its spooled sessions](sites-moved-charger-loses-spooled-sessions.md)
+- [A charger that left a site's depot stayed at that site](sites-moved-charger-stays-at-site.md)
+- [An overtaken reading replaced a slow meter's valid one](sites-overtaken-slow-reading-lowers-load.md)
+- [After a restore, a running site could not get its depot](sites-restore-with-old-lock-needs-close-site.md)
+- [A site kept fallbacks that exceeded its offline limit](sites-site-fallbacks-ignore-observed-maximum.md)
+- [A site's `kept_amps` ignored the base load](sites-site-overstates-kept-amps.md)
+- [A site's restart stopped its OCPP vehicles, and those of other depots](sites-site-restart-stops-ocpp-vehicles.md)
+- [A site's shutdown stopped the vehicles of other depots](sites-site-shutdown-stops-other-depots.md)
+- [Departures before slow grid readings became an observed maximum](sites-slow-grid-meter-latches-after-departures.md)
+- [A cut before a slow grid reading counted as base load](sites-slow-grid-meter-stops-vehicles.md)
+- [A slow grid meter understated a constant load](sites-slow-grid-meter-understates-load.md)
+- [A slow meter's reading was stale before its bound](sites-slow-meter-stale-before-its-bound.md)
+- [Over a slow uplink no cap read `enforced`, and a site served no OCPP charger](sites-slow-uplink-never-enforced.md)
+- [A legal upgrade with two `Connection` lines got status 400](split-connection-header-refused.md)
+- [Stalled uploads of one depot delayed a safety cut in another by 38 s](stalled-uploads-delay-safety-cut.md)
+- [One flipped bit made a store ignore later revocations](store-corrupt-revocation-file.md)
+- [One cut link between the two leaders blocked billing commands and backups](store-cut-link-blocks-billing-commands.md)
+- [A stopped store counted as one with room](store-dead-member-counts-as-room.md)
+- [Deleted billing messages stayed on disk for weeks](store-deleted-bills-stay-on-disk.md)
+- [Rules that ended at one instant lost their records](store-expiry-of-many-caps-drops-history.md)
+- [The audit export reported stored entries as lost](store-export-invents-audit-gap.md)
+- [With full disks, safety writes made the stores exit](store-full-disks-end-all-stores.md)
+- [One valid batch lost its audit entries and cap history](store-large-batch-drops-history.md)
+- [One low disk blocked the whole record store](store-low-disk-on-record-leader.md)
+- [One stopped record replica blocked backups and event streams](store-one-stopped-copy-blocks-backups.md)
+- [Two replacements in a row left the record store without a majority](store-removal-overtakes-record-copy.md)
+- [A takeover in an outage of the record store dropped events](store-takeover-drops-queued-events.md)
+- [A takeover in an outage of the record store dropped sessions](store-takeover-drops-queued-sessions.md)
+- [A takeover's reports kept audit entries from the record store](takeover-reports-starve-transfer.md)
+- [A total read enforced while a site under it was offline](total-enforced-without-evidence.md)
+- [A total gave freed current to an offline site](total-gives-current-to-offline-site.md)
+- [A scheduled total relied on the step of a silent charger with an untrusted clock](total-relies-on-untrusted-step.md)
+- [A triggered sample was answered, and lost at a reconnect](triggered-sample-answered-from-memory.md)
+- [The manual described a filter of statuses that did not exist](triggered-status-is-relayed.md)
+- [A clock that was a week ahead deleted all events](wrong-clock-deletes-events.md)
+- [The zones' packet relay stalled beside the load generator](zones-relay-stalls.md)
