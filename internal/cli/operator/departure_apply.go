@@ -119,12 +119,17 @@ func (s *session) fetchRosterFleet(ctx context.Context, roster *planningcsv.Rost
 		}
 		return cmp.Or(row.Depot, vehicleDepots[row.Vehicle])
 	})
-	fleet, err := s.fetchPlanningFleet(ctx, depotIDs)
-	// An id may differ from a depot's in its letter case.
-	if err == nil && !slices.Contains(depotIDs, "") && slices.ContainsFunc(depotIDs, func(id string) bool { return fleet.Locations[id] == nil }) {
-		fleet, err = s.fetchPlanningFleet(ctx, []string{""})
-	}
+	fleet, err := s.fetchSheetFleet(ctx, depotIDs)
 	fleet.VehicleDepots = vehicleDepots
+	return fleet, err
+}
+
+// fetchSheetFleet is fetchPlanningFleet for depotIDs that may differ from those of the depots in letter case.
+func (s *session) fetchSheetFleet(ctx context.Context, depotIDs []string) (planningcsv.Fleet, error) {
+	fleet, err := s.fetchPlanningFleet(ctx, depotIDs)
+	if err == nil && !slices.Contains(depotIDs, "") && slices.ContainsFunc(depotIDs, func(id string) bool { return fleet.Locations[id] == nil }) {
+		return s.fetchPlanningFleet(ctx, []string{""})
+	}
 	return fleet, err
 }
 

@@ -133,6 +133,9 @@ and its dated prices of the last 7 days before the first of the file.`,
 			if tariffs[index], err = s.addDatedPrices(ctx, id, prices, strings.ToUpper(currency)); err != nil {
 				return err
 			}
+			if err := prices.CheckCurrency(tariffs[index].Currency); err != nil {
+				return fmt.Errorf("%s: %w", path, err)
+			}
 		}
 		_, err = applyBatches(tariffs, isDryRun, func(tariff client.Tariff, isDryRun bool) (*client.WriteResult, error) {
 			return s.api.PutTariff(ctx, tariff, client.WriteOptions{IfVersion: &tariff.Version, DryRun: isDryRun})

@@ -61,6 +61,12 @@ func (s *session) applyVehicles(ctx context.Context, path, defaultDepotID string
 	if err != nil {
 		return err
 	}
+	depotIDs := collectIDs(vehicles.Rows, func(row planningcsv.VehicleRow) string { return row.Depot })
+	fleet, err := s.fetchSheetFleet(ctx, slices.DeleteFunc(depotIDs, func(id string) bool { return id == "" }))
+	if err != nil {
+		return err
+	}
+	vehicles.CorrectDepotIDs(fleet)
 	if err := vehicles.Complete(stored, defaultDepotID); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}

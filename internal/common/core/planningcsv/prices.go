@@ -3,9 +3,10 @@ package planningcsv
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"maps"
 	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
@@ -18,9 +19,14 @@ const (
 	startColumn = "start"
 	endColumn   = "end"
 	priceColumn = "price"
+	// intervalColumn has a start and an end in each cell. It is ignored in a sheet that has startColumn.
+	intervalColumn = "interval"
 )
 
-var priceColumns = columnSet{startColumn: {"start_time", "from", "time"}, endColumn: {"end_time", "to", "until"}, priceColumn: nil, dateColumn: nil}
+var priceColumns = columnSet{
+	startColumn: {"start_time", "from", "time"}, endColumn: {"end_time", "to", "until"}, priceColumn: nil, dateColumn: nil,
+	intervalColumn: {"period", "delivery_period", "mtu"},
+}
 
 var priceFormat = &sheet.Format{
 	NameColumn: func(cell string) string {
@@ -31,23 +37,18 @@ var priceFormat = &sheet.Format{
 	},
 	RequiredColumns: "the columns start and price_per_kwh",
 	IsHeader: func(names []string) bool {
-		return slices.Contains(names, startColumn) && slices.Contains(names, priceColumn)
+		return (slices.Contains(names, startColumn) || slices.Contains(names, intervalColumn)) && slices.Contains(names, priceColumn)
 	},
 	IsDataRow: func(header, cells []string) bool {
-		_, timeErr := rules.ParseTypedTime(findCell(header, cells, startColumn), time.Time{})
+		start, _ := splitInterval(findCell(header, cells, intervalColumn))
+		_, timeErr := rules.ParseTypedTime(cmp.Or(findCell(header, cells, startColumn), start), time.Time{})
 		_, _, priceErr := splitQuantity(findCell(header, cells, priceColumn))
 		return timeErr == nil && priceErr == nil
 	},
 }
 
-// priceUnitPattern matches a normalized column name or a unit. Its groups are the currency and the energy.
-var priceUnitPattern = regexp.MustCompile(`(?:^|[_(\[])(?:([a-z]{3}|ct|cents?|p|[€£$])_?)?(?:/_?|per_)([km]wh)[)\]]?$`)
-
-var (
-	currencySigns = map[string]string{"€": "EUR", "£": "GBP"}
-	// minorUnits are hundredths of a currency.
-	minorUnits = []string{"ct", "cent", "cents", "p"}
-)
+// priceUnitPattern matches a normalized column name that ends with the unit of a price.
+var priceUnitPattern = regexp.MustCompile(`(?:^|[_(\[])(?:(?:[a-z]{3}|ct|cents?|p|pence|[€£$])_?)?(?:/_?|per_)[km]wh[)\]]?$`)
 
 // PriceSheet has dated prices in time order.
 type PriceSheet struct {
@@ -55,27 +56,32 @@ type PriceSheet struct {
 	// Currency is empty unless the header names it.
 	Currency string
 	Notices  []string
+	// signLines has the first line with each currency sign.
+	signLines map[string]int
 }
 
-// ParsePrices reads local times in location. Without the column end, a price lasts until the next one, and the last as long as the one before.
-func ParsePrices(data []byte, now time.Time, location *time.Location) (*PriceSheet, error) {
-	r, err := openReader(data, priceFormat, "")
+// CheckCurrency refuses a sheet with a currency sign that does not belong to the ISO 4217 code.
+func (s *PriceSheet) CheckCurrency(code string) error {
+	var errs invalid.List
+	for _, sign := range slices.Sorted(maps.Keys(s.signLines)) {
+		if !hasCurrencySign(code, sign) {
+			errs.Add(&invalid.Error{Line: s.signLines[sign], Message: fmt.Sprintf("has a price in %s, but the currency is %s", sign, code)})
+		}
+	}
+	return errs.Err()
+}
+
+// ParsePrices reads local times in depotLocation. Without the column end, a price lasts until the next one, and the last as long as the one before.
+func ParsePrices(data []byte, now time.Time, depotLocation *time.Location) (*PriceSheet, error) {
+	parser, r, err := newPriceParser(data, now, depotLocation)
 	if err != nil {
 		return nil, err
 	}
-	headerCell := r.table.HeaderCells[slices.Index(r.table.Header, priceColumn)]
-	groups := priceUnitPattern.FindStringSubmatch(sheet.NormalizeName(headerCell))
-	if groups == nil {
-		return nil, sheet.NewCellError(r.table.HeaderLine, "column", headerCell, "needs its unit, as in price_per_kwh or Price (EUR/MWh)")
-	}
-	parser := priceParser{sheet: &PriceSheet{}, now: now, location: location, factor: 1000 / whPerUnit[groups[2]]}
-	if slices.Contains(minorUnits, groups[1]) {
-		parser.factor /= 100
-	} else if groups[1] != "$" {
-		parser.sheet.Currency = cmp.Or(currencySigns[groups[1]], strings.ToUpper(groups[1]))
-	}
-	if err := r.visitRows(parser.addRow); err != nil {
+	if err := r.visitRows([]string{startColumn, intervalColumn}, parser.addRow); err != nil {
 		return nil, err
+	}
+	if len(parser.sheet.Prices) == 0 {
+		return nil, &invalid.Error{Line: r.table.HeaderLine, Message: "there is no price below the header"}
 	}
 	prices := parser.sheet.Prices
 	if last := &prices[len(prices)-1]; last.EndTime.IsZero() && len(prices) == 1 {
@@ -91,10 +97,57 @@ type priceParser struct {
 	sheet    *PriceSheet
 	now      time.Time
 	location *time.Location
-	// factor converts to the currency for each kWh.
-	factor    float64
-	date      string
-	hasNotice bool
+	unit     priceUnit
+	// date is that of the previous row. A merged cell has its value in its first row only.
+	date string
+	// startColumn is the column that has the start of each price.
+	startColumn string
+}
+
+func newPriceParser(data []byte, now time.Time, depotLocation *time.Location) (*priceParser, *reader, error) {
+	table, err := sheet.Open(data, priceFormat)
+	if err != nil {
+		return nil, nil, err
+	}
+	p := &priceParser{sheet: &PriceSheet{signLines: map[string]int{}}, now: now, startColumn: startColumn}
+	ignoredColumn := intervalColumn
+	if !slices.Contains(table.Header, startColumn) {
+		p.startColumn, ignoredColumn = intervalColumn, endColumn
+	}
+	for index, column := range table.Header {
+		if column == ignoredColumn {
+			table.Header[index] = ""
+		}
+	}
+	r, err := newReader(table)
+	if err != nil {
+		return nil, nil, err
+	}
+	if p.location, err = r.timeFormat.findLocation(depotLocation, now); err != nil {
+		return nil, nil, &invalid.Error{Line: table.HeaderLine, Message: err.Error()}
+	}
+	headerCell := table.HeaderCells[slices.Index(table.Header, priceColumn)]
+	if p.unit, err = parsePriceUnit(headerCell); err != nil {
+		return nil, nil, r.newHeaderError(headerCell, err.Error())
+	}
+	if p.sheet.Currency = p.unit.code; p.unit.sign != "" {
+		p.sheet.signLines[p.unit.sign] = table.HeaderLine
+	}
+	if p.unit.isUncertain {
+		r.notices.Add(r.newHeaderError(headerCell, "is read in "+p.unit.String()))
+	}
+	return p, r, nil
+}
+
+// intervalPattern has groups for a start and an end. Only between two times of day may the dash lack spaces.
+var intervalPattern = regexp.MustCompile(`^(?:(.+)\pZ[-–]\pZ(.+)|(\d\d?:\d\d)[-–](\d\d?:\d\d))$`)
+
+// splitInterval returns cell as the start if it is no interval.
+func splitInterval(cell string) (start, end string) {
+	if groups := intervalPattern.FindStringSubmatch(cell); groups != nil {
+		return groups[1] + groups[3], groups[2] + groups[4]
+	}
+	return cell, ""
 }
 
 func (p *priceParser) addRow(r row) {
@@ -103,40 +156,74 @@ func (p *priceParser) addRow(r row) {
 		previous = &p.sheet.Prices[count-1]
 	}
 	p.date = cmp.Or(midnightSuffix.ReplaceAllString(r.getCell(dateColumn), ""), p.date)
-	for _, column := range [...]string{startColumn, priceColumn} {
-		if r.getCell(column) == "" {
-			r.addError(column, "is required")
+	startText, endText, endTextColumn := r.getCell(p.startColumn), r.getCell(endColumn), endColumn
+	if !slices.Contains(r.table.Header, endColumn) {
+		startText, endText = splitInterval(startText)
+		endTextColumn = p.startColumn
+	}
+	if startText == "" {
+		r.addError(p.startColumn, "is required")
+		return
+	}
+	var price planning.DatedPrice
+	isSkippedTime, err := p.parseStart(r, startText, previous.StartTime, &price)
+	switch hasPrice := r.getCell(priceColumn) != ""; {
+	case err != nil:
+		r.addError(p.startColumn, err.Error())
+		return
+	case !hasPrice && isSkippedTime:
+		r.notices.Add(&invalid.Error{Line: r.line, Message: "skipped, because it has no price and the clocks go forward over its start"})
+		return
+	case !hasPrice:
+		r.addError(priceColumn, "is required")
+	}
+	price.PricePerKWh = parseCell(r, priceColumn, func(cell, _ string) (float64, error) { return p.parsePrice(r, cell) })
+	if endText != "" {
+		if price.EndTime, err = p.parseTime(r, r.timeFormat.applyPeriod(endTextColumn, endText), price.StartTime); err != nil {
+			r.addError(endTextColumn, err.Error())
 		}
 	}
-	price := planning.DatedPrice{PricePerKWh: parseCell(r, priceColumn, p.parsePrice)}
-	price.StartTime = parseCell(r, startColumn, func(cell, _ string) (time.Time, error) {
-		if typed, err := rules.ParseTypedTime(cell, p.now); err == nil && !typed.HasDate() {
-			if p.date == "" {
-				return time.Time{}, errors.New("needs a date; for a daily price, use a window")
-			}
-			cell = p.date + " " + cell
-		}
-		return p.parseTime(r, cell, previous.StartTime)
-	})
-	price.EndTime = parseCell(r, endColumn, func(cell, _ string) (time.Time, error) { return p.parseTime(r, cell, price.StartTime) })
-	if previous.EndTime.IsZero() {
+	if previous.EndTime.IsZero() || p.isClockChangeAt(price.StartTime, previous.EndTime) {
 		previous.EndTime = price.StartTime
-	} else if !price.StartTime.IsZero() && price.StartTime.Before(previous.EndTime) {
-		r.addError(startColumn, "is before the end of the previous row")
+	} else if price.StartTime.Before(previous.EndTime) {
+		r.addError(p.startColumn, "is before the end of the previous row")
 	}
 	p.sheet.Prices = append(p.sheet.Prices, price)
 }
 
+// isClockChangeAt reports whether the clocks go back at start from the reading that they have at end.
+// So the first of two rows from 02:00 to 03:00 ends at the start of the second.
+func (p *priceParser) isClockChangeAt(start, end time.Time) bool {
+	_, earlierOffsetSeconds := start.Add(-time.Second).In(p.location).Zone()
+	_, offsetSeconds := start.In(p.location).Zone()
+	return earlierOffsetSeconds > offsetSeconds && end.Sub(start) == time.Duration(earlierOffsetSeconds-offsetSeconds)*time.Second
+}
+
+// parseStart sets the start of price. isSkippedTime is set if text does not exist, because the clocks go forward.
+func (p *priceParser) parseStart(r row, text string, after time.Time, price *planning.DatedPrice) (isSkippedTime bool, err error) {
+	text, unusedDate := r.timeFormat.applyPeriod(p.startColumn, text), r.getCell(dateColumn)
+	typed, err := r.timeFormat.parseTime(text, p.now)
+	if err == nil && !typed.HasDate() {
+		if p.date == "" {
+			return false, errors.New("needs a date; for a daily price, use a window")
+		}
+		text, unusedDate = p.date+" "+text, ""
+	}
+	if price.StartTime, err = p.parseTime(r, text, after); err != nil {
+		return false, err
+	}
+	localStart := price.StartTime.In(p.location)
+	r.addNoticeOnce(dateColumn, unusedDate, r.timeFormat.describeUnusedDate(unusedDate, localStart, p.now))
+	return typed.IsSkipped(localStart), nil
+}
+
 // parseTime returns an instant later than after, which tells the two passes of a repeated hour apart.
 func (p *priceParser) parseTime(r row, text string, after time.Time) (time.Time, error) {
-	typed, err := rules.ParseTypedTime(text, p.now)
+	typed, err := r.timeFormat.parseTime(text, p.now)
 	if err != nil {
 		return time.Time{}, err
 	}
-	if typed.Notice != "" && !p.hasNotice {
-		p.hasNotice = true
-		r.notices.Add(sheet.NewCellError(r.line, "time", text, typed.Notice))
-	}
+	r.addNoticeOnce("time", text, typed.Notice)
 	instant := typed.Resolve(p.now, p.location)
 	if !typed.HasDate() {
 		instant = typed.Resolve(after, p.location)
@@ -151,15 +238,17 @@ func (p *priceParser) parseTime(r row, text string, after time.Time) (time.Time,
 	if !instant.After(after) {
 		return time.Time{}, errors.New("must be after " + after.In(p.location).Format("2006-01-02 15:04 MST") + "; sort the rows by time")
 	}
+	r.addNoticeOnce("time", text, r.timeFormat.describeSeason(typed, instant.In(p.location)))
 	return instant, nil
 }
 
-var currencySignRemover = strings.NewReplacer("€", "", "£", "", "$", "")
-
-func (p *priceParser) parsePrice(cell, _ string) (float64, error) {
-	number, unit, err := splitQuantity(currencySignRemover.Replace(cell))
-	if err != nil || unit != "" && !strings.EqualFold(unit, p.sheet.Currency) {
-		return 0, errors.New("must be a number, in the unit of the header")
+func (p *priceParser) parsePrice(r row, cell string) (float64, error) {
+	number, sign, err := p.unit.splitPrice(cell)
+	if err != nil {
+		return 0, err
 	}
-	return parseNumber(number, p.factor, -planning.MaxPrice, planning.MaxPrice)
+	if sign != "" {
+		p.sheet.signLines[sign] = cmp.Or(p.sheet.signLines[sign], r.line)
+	}
+	return parseNumber(number, p.unit.getFactor(), -planning.MaxPrice, planning.MaxPrice)
 }

@@ -65,12 +65,15 @@ func ParseEnergy(text, defaultUnit string) (int64, error) {
 	return int64(math.Round(energyWh)), err
 }
 
-// ParsePercent converts "80", "80%" or a spreadsheet's fraction "0.8", and rounds up.
-func ParsePercent(text, _ string) (int32, error) {
+// ParsePercent converts "80", "80%" or a spreadsheet's fraction "0.8", and rounds up. A number without a unit is in defaultUnit, if that is set.
+func ParsePercent(text, defaultUnit string) (int32, error) {
 	const tolerance = 1e-9
 	number, unit, err := splitQuantity(text)
 	if err != nil || unit != "" && unit != "%" {
 		return 0, errors.New("must be a percentage such as 80%")
+	}
+	if cmp.Or(unit, defaultUnit, "%") != "%" {
+		return 0, fmt.Errorf("must be a percentage, but the header says %q; an energy to deliver belongs in the column energy_kwh", defaultUnit)
 	}
 	percent, err := parseNumber(number, 1, 0, 100)
 	switch {

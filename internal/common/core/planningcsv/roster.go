@@ -3,7 +3,6 @@ package planningcsv
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -48,14 +47,12 @@ var rosterFormat = &sheet.Format{
 	},
 }
 
-// midnightSuffix is what a spreadsheet adds to a date in a cell with a date and time format.
-var midnightSuffix = regexp.MustCompile(`(?i)[T ](0?0:00(:00)?|12:00(:00)?\pZ*AM)$`)
-
 // Roster is a sheet of departures whose times have no zones yet.
 type Roster struct {
-	Rows    []RosterRow
-	Notices []string
-	now     time.Time
+	Rows       []RosterRow
+	Notices    []string
+	now        time.Time
+	timeFormat *timeFormat
 }
 
 // RosterRow is one departure, without its id and times.
@@ -64,6 +61,8 @@ type RosterRow struct {
 	Line int
 	// arrival is nil if the row has none.
 	departure, arrival *typedCell
+	// unusedDate is the cell of the column date, if the departure has a date of its own.
+	unusedDate string
 }
 
 type typedCell struct {
@@ -73,15 +72,15 @@ type typedCell struct {
 
 // ParseRoster reads the sheet at the time now.
 func ParseRoster(data []byte, now time.Time) (*Roster, error) {
-	r, err := openReader(data, rosterFormat, "")
+	r, err := openReader(data, rosterFormat)
 	if err != nil {
 		return nil, err
 	}
 	if !slices.Contains(r.table.Header, energyColumn) && !slices.Contains(r.table.Header, targetColumn) {
 		return nil, &invalid.Error{Line: r.table.HeaderLine, Message: "the header needs the column energy_kwh or target_percent"}
 	}
-	parser := rosterParser{roster: &Roster{now: now}, isNoticed: map[string]bool{}}
-	if err := r.visitRows(parser.addRow); err != nil {
+	parser := rosterParser{roster: &Roster{now: now, timeFormat: r.timeFormat}}
+	if err := r.visitRows([]string{vehicleColumn, chargerColumn, departureColumn}, parser.addRow); err != nil {
 		return nil, err
 	}
 	parser.roster.Notices = listNotices(&r.notices)
@@ -92,7 +91,6 @@ type rosterParser struct {
 	roster *Roster
 	// depotID and date are those of the previous row. A merged cell has its value in its first row only.
 	depotID, date string
-	isNoticed     map[string]bool
 }
 
 func (p *rosterParser) addRow(r row) {
@@ -113,6 +111,8 @@ func (p *rosterParser) addRow(r row) {
 	}}
 	if added.departure = p.parseTime(r, departureColumn, r.getCell(departureColumn)); added.departure != nil && !added.departure.HasDate() && p.date != "" {
 		added.departure = p.parseTime(r, dateColumn, p.date+" "+added.departure.text)
+	} else {
+		added.unusedDate = r.getCell(dateColumn)
 	}
 	if cell := r.getCell(arrivalColumn); cell != "" {
 		added.arrival = p.parseTime(r, arrivalColumn, cell)
@@ -125,31 +125,39 @@ func (p *rosterParser) addRow(r row) {
 
 // parseTime returns nil after an error.
 func (p *rosterParser) parseTime(r row, column, text string) *typedCell {
-	typed, err := rules.ParseTypedTime(text, p.roster.now)
+	text = r.timeFormat.applyPeriod(column, text)
+	typed, err := r.timeFormat.parseTime(text, p.roster.now)
 	if err != nil {
 		r.errors.Add(sheet.NewCellError(r.line, column, text, err.Error()))
 		return nil
 	}
-	if typed.Notice != "" && !p.isNoticed[typed.Notice] {
-		p.isNoticed[typed.Notice] = true
-		r.notices.Add(sheet.NewCellError(r.line, column, text, typed.Notice))
-	}
+	r.addNoticeOnce(column, text, typed.Notice)
 	return &typedCell{typed, column, text}
 }
 
-// resolveTimes sets the row's times, and adds to notices those that a change of the clocks affects.
-func (r *RosterRow) resolveTimes(now time.Time, location *time.Location, notices *invalid.List) {
+// resolveTimes sets the times of row in depotLocation, and adds to notices those that a change of the clocks affects.
+func (r *Roster) resolveTimes(row *RosterRow, depotLocation *time.Location, notices *invalid.List) error {
+	location, err := r.timeFormat.findLocation(depotLocation, r.now)
+	if err != nil {
+		return sheet.NewCellError(row.Line, row.departure.column, row.departure.text, err.Error())
+	}
 	noteClockChange := func(cell *typedCell, instant time.Time) {
-		if notice := cell.DescribeClockChange(instant); notice != "" {
-			notices.Add(sheet.NewCellError(r.Line, cell.column, cell.text, notice))
+		if notice := cmp.Or(cell.DescribeClockChange(instant), r.timeFormat.describeSeason(cell.TypedTime, instant)); notice != "" {
+			notices.Add(sheet.NewCellError(row.Line, cell.column, cell.text, notice))
 		}
 	}
-	r.DepartureTime = r.departure.Resolve(now, location).In(location)
-	noteClockChange(r.departure, r.DepartureTime)
-	if r.arrival != nil {
-		r.ArrivalTime = new(r.arrival.ResolveBefore(r.DepartureTime, now, location).In(location))
-		noteClockChange(r.arrival, *r.ArrivalTime)
+	departureTime := row.departure.Resolve(r.now, location).In(location)
+	noteClockChange(row.departure, departureTime)
+	if notice := r.timeFormat.describeUnusedDate(row.unusedDate, departureTime, r.now); notice != "" {
+		notices.Add(sheet.NewCellError(row.Line, dateColumn, row.unusedDate, notice))
 	}
+	row.DepartureTime = departureTime.In(depotLocation)
+	if row.arrival != nil {
+		arrivalTime := row.arrival.ResolveBefore(departureTime, r.now, location).In(location)
+		noteClockChange(row.arrival, arrivalTime)
+		row.ArrivalTime = new(arrivalTime.In(depotLocation))
+	}
+	return nil
 }
 
 // getSubject names the vehicle, or else the charger and connector.

@@ -63,7 +63,11 @@ func (r *Roster) Resolve(name string, fleet Fleet) (*ResolvedRoster, error) {
 			continue
 		}
 		row.Roster = name
-		if row.resolveTimes(r.now, fleet.Locations[row.Depot], &notices); r.now.Sub(row.DepartureTime) > maxRowAge {
+		if err := r.resolveTimes(&row, fleet.Locations[row.Depot], &notices); err != nil {
+			// The header is wrong for the depot, so further rows would repeat the error.
+			return nil, invalid.Join(errs.Err(), err)
+		}
+		if r.now.Sub(row.DepartureTime) > maxRowAge {
 			notices.Add(sheet.NewCellError(row.Line, row.departure.column, row.departure.text, "skipped, because it is in the past"))
 			continue
 		}

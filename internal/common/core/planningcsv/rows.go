@@ -19,79 +19,44 @@ import (
 // MaxRowCount bounds the rows of one sheet.
 const MaxRowCount = 500_000
 
-// unitSuffix matches the end of a normalized column name. Its first group that matches is the unit.
-var unitSuffix = regexp.MustCompile(`_?[(\[]_?(?:in_)?(.*?)_?[)\]]$|(?:_in)?_((?:[^_]*(?:/|_per_)|per_)[km]wh|[km]?wh|percent|%)$|(%)$`)
-
-// splitColumnName turns "Energy (kWh)" and "energy_kwh" into "energy" and "kwh".
-func splitColumnName(cell string) (name, unit string) {
-	name = sheet.NormalizeName(cell)
-	if groups := unitSuffix.FindStringSubmatch(name); groups != nil {
-		return strings.TrimSuffix(name, groups[0]), cmp.Or(groups[1:]...)
-	}
-	return name, ""
-}
-
-// columnSet maps each column to its other names.
-type columnSet map[string][]string
-
-// The columns that several sheets have.
-const (
-	depotColumn   = "depot"
-	vehicleColumn = "vehicle"
-	batteryColumn = "battery"
-	maxAmpsColumn = "max_amps"
-)
-
-var (
-	depotNames   = []string{"depot_id", "site"}
-	vehicleNames = []string{"vehicle_id", "vehicle_no", "van", "bus", "truck"}
-	batteryNames = []string{"battery_size", "battery_capacity"}
-	maxAmpsNames = []string{"max_current", "maximum_current"}
-)
-
-// nameColumn returns "" for a column that is ignored.
-func (c columnSet) nameColumn(cell string) string {
-	name, _ := splitColumnName(cell)
-	for column, otherNames := range c {
-		if name == column || slices.Contains(otherNames, name) {
-			return column
-		}
-	}
-	return ""
-}
-
 // reader collects the errors and notices of one sheet.
 type reader struct {
-	table           *sheet.Table
+	table *sheet.Table
+	// units has the unit in the header of each column other than a time or a price.
+	units           map[string]string
+	timeFormat      *timeFormat
 	errors, notices invalid.List
+	// isNoticed has the messages that addNoticeOnce has added.
+	isNoticed map[string]bool
 }
 
-// openReader takes the column that may be repeated, or "".
-func openReader(data []byte, format *sheet.Format, repeatableColumn string) (*reader, error) {
+// newReader reads the header of table.
+func newReader(table *sheet.Table) (*reader, error) {
+	r := &reader{table: table, units: map[string]string{}, timeFormat: &timeFormat{periods: map[string]string{}}, isNoticed: map[string]bool{}}
+	if line := table.FindTitleLine(); line != 0 {
+		r.notices.Add(&invalid.Error{Line: line, Message: fmt.Sprintf("skipped as a title, up to the header in line %d", table.HeaderLine)})
+	}
+	r.readHeader()
+	return r, r.errors.Err()
+}
+
+func openReader(data []byte, format *sheet.Format) (*reader, error) {
 	table, err := sheet.Open(data, format)
 	if err != nil {
 		return nil, err
 	}
-	r := &reader{table: table}
-	for index, name := range table.Header {
-		cell := strings.TrimSpace(table.HeaderCells[index])
-		if first := slices.Index(table.Header, name); name == "" && cell != "" {
-			r.notices.Add(sheet.NewCellError(table.HeaderLine, "column", cell, "is ignored"))
-		} else if name != "" && name != repeatableColumn && first < index {
-			r.errors.Add(sheet.NewCellError(table.HeaderLine, "column", cell, fmt.Sprintf("means the same as column %q; rename one of them", table.HeaderCells[first])))
-		}
-	}
-	return r, r.errors.Err()
+	return newReader(table)
 }
 
 var (
 	totalLabel = regexp.MustCompile(`(?i)^((sub|grand )?totals?|sum|summe):?$`)
+	countCell  = regexp.MustCompile(`^\d{1,3}( \pL{3,})?$`)
 	unitCell   = regexp.MustCompile(`(?i)^[(\[]?(.*[km]wh|%|€|hh:mm)[)\]]?$`)
 )
 
-// visitRows skips a row of totals. It returns the errors that reading and visit have recorded.
-func (r *reader) visitRows(visit func(row)) error {
-	for rowCount := 0; !r.errors.IsTruncated(); rowCount++ {
+// visitRows skips a row of totals, which keyColumns tell from data. It returns the errors that reading and visit have recorded.
+func (r *reader) visitRows(keyColumns []string, visit func(row)) error {
+	for rowCount := 0; !r.errors.IsTruncated(); {
 		cells, line, err := r.table.ReadRow()
 		switch {
 		case errors.Is(err, io.EOF) && rowCount == 0:
@@ -100,11 +65,15 @@ func (r *reader) visitRows(visit func(row)) error {
 			return r.errors.Err()
 		case err != nil:
 			return invalid.Join(r.errors.Err(), err)
-		case rowCount == MaxRowCount:
-			return &invalid.Error{Line: line, Message: fmt.Sprintf("a sheet may have %d rows", MaxRowCount)}
 		}
-		switch current := (row{r, line, cells}); {
-		case totalLabel.MatchString(cmp.Or(cells...)):
+		current := row{r, line, cells}
+		if current.isTotal(keyColumns) {
+			r.notices.Add(&invalid.Error{Line: line, Message: "skipped, because it is a row of totals"})
+			continue
+		}
+		switch rowCount++; {
+		case rowCount > MaxRowCount:
+			return &invalid.Error{Line: line, Message: fmt.Sprintf("a sheet may have %d rows", MaxRowCount)}
 		case !strings.ContainsAny(strings.Join(cells, ""), "0123456789") && slices.ContainsFunc(cells, unitCell.MatchString):
 			r.errors.Add(&invalid.Error{Line: line, Message: "this row has units instead of values; delete it, or put each unit into the header, as in energy (kWh)"})
 		case current.checkUnnamedCells():
@@ -128,7 +97,31 @@ type row struct {
 	cells []string
 }
 
+// isTotal reports whether the row starts with a label such as "Total", and has at most one count beside it in keyColumns.
+func (r row) isTotal(keyColumns []string) bool {
+	label := cmp.Or(r.cells...)
+	if !totalLabel.MatchString(label) {
+		return false
+	}
+	var keyCells []string
+	for _, column := range keyColumns {
+		if cell := r.getCell(column); cell != "" && cell != label {
+			keyCells = append(keyCells, cell)
+		}
+	}
+	return len(keyCells) == 0 || len(keyCells) == 1 && countCell.MatchString(keyCells[0])
+}
+
+// addNoticeOnce ignores a message that is empty, or that an earlier row has had.
+func (r row) addNoticeOnce(column, cell, message string) {
+	if message != "" && !r.isNoticed[message] {
+		r.isNoticed[message] = true
+		r.notices.Add(sheet.NewCellError(r.line, column, cell, message))
+	}
+}
+
 // checkUnnamedCells reports whether no value lies beyond the header, as after a decimal comma without quotes.
+// It notes a value in an earlier column without a name.
 func (r row) checkUnnamedCells() bool {
 	namedCount := len(r.table.HeaderCells)
 	for strings.TrimSpace(r.table.HeaderCells[namedCount-1]) == "" {
@@ -137,6 +130,11 @@ func (r row) checkUnnamedCells() bool {
 	if slices.ContainsFunc(r.cells[min(namedCount, len(r.cells)):], func(cell string) bool { return cell != "" }) {
 		r.errors.Add(&invalid.Error{Line: r.line, Message: "this row has a value in a column without a name; a value with a delimiter in it needs quotes"})
 		return false
+	}
+	for index, cell := range r.cells[:min(namedCount, len(r.cells))] {
+		if cell != "" && strings.TrimSpace(r.table.HeaderCells[index]) == "" {
+			r.addNoticeOnce("", "", fmt.Sprintf("column %d is ignored, because it has no name", index+1))
+		}
 	}
 	return true
 }
@@ -158,12 +156,6 @@ func (r row) getCell(column string) string {
 	return ""
 }
 
-// getUnit returns the unit in the header of a column that exists.
-func (r *reader) getUnit(column string) string {
-	_, unit := splitColumnName(r.table.HeaderCells[slices.Index(r.table.Header, column)])
-	return unit
-}
-
 func (r row) addError(column, message string) {
 	r.errors.Add(sheet.NewCellError(r.line, column, r.getCell(column), message))
 }
@@ -173,7 +165,7 @@ func parseCell[T any](r row, column string, parse func(cell, unit string) (T, er
 	var value T
 	if cell := r.getCell(column); cell != "" {
 		var err error
-		if value, err = parse(cell, r.getUnit(column)); err != nil {
+		if value, err = parse(cell, r.units[column]); err != nil {
 			r.addError(column, err.Error())
 		}
 	}

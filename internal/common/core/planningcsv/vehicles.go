@@ -58,12 +58,12 @@ type VehicleRow struct {
 
 // ParseVehicles reads the sheet. No error repeats a tag.
 func ParseVehicles(data []byte) (*VehicleSheet, error) {
-	r, err := openReader(data, vehicleFormat, tagsColumn)
+	r, err := openReader(data, vehicleFormat)
 	if err != nil {
 		return nil, err
 	}
 	vehicles, lines, depotID := &VehicleSheet{header: r.table.Header}, map[string]int{}, ""
-	err = r.visitRows(func(r row) {
+	err = r.visitRows([]string{vehicleColumn, depotColumn, tagsColumn}, func(r row) {
 		// A merged cell has its value in its first row only.
 		depotID = cmp.Or(parseCell(r, depotColumn, parseID), depotID)
 		added := VehicleRow{Line: r.line, Vehicle: planning.Vehicle{
@@ -111,11 +111,32 @@ func (r row) parseTags() (tags []string) {
 
 var tagSeparators = strings.NewReplacer(",", " ", ";", " ", "|", " ")
 
-// Complete fills in what the sheet has no column for: from stored, or else defaultDepotID. It then validates the rows.
+// CorrectDepotIDs gives each row's depot the letter case that it has in fleet.
+func (s *VehicleSheet) CorrectDepotIDs(fleet Fleet) {
+	findDepotID := newIDFinder(fleet.Locations)
+	for index := range s.Rows {
+		s.Rows[index].Depot = findDepotID(s.Rows[index].Depot)
+	}
+}
+
+// Complete gives each id its letter case in stored, and fills in what the sheet has no column for: from stored, or else defaultDepotID.
+// It then validates the rows.
 func (s *VehicleSheet) Complete(stored map[string]planning.Vehicle, defaultDepotID string) error {
 	var errs invalid.List
+	findVehicleID, lines, spellings := newIDFinder(stored), map[string]int{}, map[string]string{}
+	for id := range stored {
+		spellings[strings.ToLower(id)] = max(id, spellings[strings.ToLower(id)])
+	}
 	for index := range s.Rows {
 		row := &s.Rows[index]
+		id := findVehicleID(row.ID)
+		// A session's vehicle is found without regard to letter case, so two spellings cannot be told apart.
+		if _, exists := stored[id]; lines[id] != 0 {
+			errs.Add(sheet.NewCellError(row.Line, vehicleColumn, row.ID, fmt.Sprintf("is in line %d too, in another letter case", lines[id])))
+		} else if other := spellings[strings.ToLower(id)]; !exists && other != "" {
+			errs.Add(sheet.NewCellError(row.Line, vehicleColumn, row.ID, "differs from vehicle "+other+" only in letter case"))
+		}
+		row.ID, lines[id], spellings[strings.ToLower(id)] = id, row.Line, id
 		old := stored[row.ID]
 		if row.Depot = cmp.Or(row.Depot, defaultDepotID, old.Depot); !slices.Contains(s.header, batteryColumn) {
 			row.BatteryWh = old.BatteryWh

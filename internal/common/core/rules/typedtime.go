@@ -38,8 +38,9 @@ var (
 	namedDatePattern = regexp.MustCompile(`^(\d\d?\.?[- ][a-z]{3,9}\.?[- ](?:\d{4}|\d\d)|[a-z]{3,9}\.? \d\d?,? \d{4})(?:[, ]+(.*))?$`)
 	leadingWord      = regexp.MustCompile(`^([a-z]+)\.?,? (.+)$`)
 	// dayFraction is how a spreadsheet saves a time or a date in a cell without such a format.
-	dayFraction    = regexp.MustCompile(`^(0[.,]\d+$|\d{5}([.,]\d+)?( |$))`)
-	dateSeparators = strings.NewReplacer("-", " ", ".", "", ",", "")
+	dayFraction = regexp.MustCompile(`^(0[.,]\d+$|\d{5}([.,]\d+)?( |$))`)
+	// dateSeparators also shortens the British "sept", and leaves "september" alone.
+	dateSeparators = strings.NewReplacer("-", " ", ".", "", ",", "", "september", "september", "sept", "sep")
 
 	errNotTypedTime = errors.New("must be a time such as 06:00, 2027-03-01 06:00 or 2027-03-01T06:00:00+01:00")
 )
@@ -194,12 +195,17 @@ func (t TypedTime) ResolveBefore(end, now time.Time, location *time.Location) ti
 	return latest
 }
 
+// IsSkipped reports whether instant, a result of Resolve, has another time of day because the clocks go forward.
+func (t TypedTime) IsSkipped(instant time.Time) bool {
+	return t.NeedsZone() && instant.Hour()*60+instant.Minute() != t.minuteOfDay%MinutesPerDay
+}
+
 // DescribeClockChange says how instant, a result of Resolve, was chosen if a change of the clocks skips or repeats the time. It is empty otherwise.
 func (t TypedTime) DescribeClockChange(instant time.Time) string {
 	switch {
 	case !t.NeedsZone():
 		return ""
-	case instant.Hour()*60+instant.Minute() != t.minuteOfDay%MinutesPerDay:
+	case t.IsSkipped(instant):
 		return "does not exist, because the clocks go forward; read as " + instant.Format("15:04 MST")
 	case !FindRepeatedInstant(instant).Equal(instant):
 		return "occurs twice, because the clocks go back; read as the first, " + instant.Format("15:04 MST")

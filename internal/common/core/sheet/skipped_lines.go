@@ -10,6 +10,20 @@ import (
 
 var quotedText = regexp.MustCompile(`"[^"]*"`)
 
+// FindTitleLine returns the first line above the header that has text other than Excel's "sep=", or 0.
+func (t *Table) FindTitleLine() int {
+	line := 0
+	for text := range strings.Lines(t.text) {
+		if line++; line == t.HeaderLine {
+			break
+		}
+		if text = strings.Trim(text, "\",;\t \n"); text != "" && text != "sep=" {
+			return line
+		}
+	}
+	return 0
+}
+
 // checkTitles refuses a data row above the header, as after sorting a sheet or joining two.
 func (t *Table) checkTitles() error {
 	line := 0

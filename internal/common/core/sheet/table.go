@@ -53,6 +53,8 @@ type Table struct {
 	text   string
 	input  io.LimitedReader
 	reader *csv.Reader
+	// hasColumns is set if the first row that findHeader has read is text with several cells.
+	hasColumns bool
 }
 
 // NormalizeName turns "Max. Amps " into "max_amps".
@@ -75,6 +77,7 @@ func Open(data []byte, format *Format) (*Table, error) {
 		return nil, err
 	}
 	text := lineEnds.Replace(string(decoded))
+	advice := "save the sheet as CSV UTF-8, separated by commas, semicolons or tabs"
 	for _, delimiter := range delimiters {
 		t := &Table{format: format, text: text, input: io.LimitedReader{R: strings.NewReader(text)}}
 		t.reader = csv.NewReader(&t.input)
@@ -84,9 +87,11 @@ func Open(data []byte, format *Format) (*Table, error) {
 		if t.findHeader() {
 			return t, t.checkTitles()
 		}
+		if t.hasColumns {
+			advice = "check the names of the columns"
+		}
 	}
-	return nil, &invalid.Error{Line: 1, Message: "found no header row with " + format.RequiredColumns + "; " +
-		"save the sheet as CSV UTF-8, separated by commas, semicolons or tabs"}
+	return nil, &invalid.Error{Line: 1, Message: "found no header row with " + format.RequiredColumns + "; " + advice}
 }
 
 // NewCellError returns an *invalid.Error for one cell.
@@ -97,13 +102,16 @@ func NewCellError(line int, column, cell, message string) error {
 }
 
 func (t *Table) findHeader() bool {
-	for range maxTitleRowCount {
+	for rowIndex := range maxTitleRowCount {
 		cells, err := t.readCells()
 		if errors.Is(err, io.EOF) || errors.Is(err, errLongRow) {
 			return false
 		}
 		if err != nil { // A title may have quotes that are wrong for this delimiter.
 			continue
+		}
+		if rowIndex == 0 {
+			t.hasColumns = len(cells) > 1 && CheckText(strings.Join(cells, "")) == nil
 		}
 		t.Header, t.HeaderCells = t.format.normalizeHeader(cells), cells
 		if t.format.IsHeader(t.Header) {

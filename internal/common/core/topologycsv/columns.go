@@ -93,11 +93,17 @@ func convertID(cell string) (document.Node, error) {
 	return document.Node{Value: cell}, sheet.CheckID(cell)
 }
 
+// A spreadsheet saves a boolean in the language of its user.
+var (
+	trueWords  = strings.Fields("true yes wahr vrai vero waar verdadero verdadeiro sant sand sann tosi prawda pravda")
+	falseWords = strings.Fields("false no falsch faux falso onwaar falskt falsk usann epätosi fałsz nepravda")
+)
+
 func convertBoolean(cell string) (document.Node, error) {
-	switch strings.ToLower(cell) {
-	case "true", "yes", "1":
+	switch word := strings.ToLower(cell); {
+	case word == "1" || slices.Contains(trueWords, word):
 		return document.Node{Value: "true"}, nil
-	case "false", "no", "0":
+	case word == "0" || slices.Contains(falseWords, word):
 		return document.Node{Value: "false"}, nil
 	}
 	return document.Node{}, errors.New("must be true or false")

@@ -15,7 +15,7 @@ var (
 	unitCell     = regexp.MustCompile(`(?i)^[(\[]?(in )?(k?[AVW]|kVA|s|sec|%|amps?|amp[eè]res?|volts?|seconds?|percent)[)\]]?$`)
 	numberColumn = regexp.MustCompile(`(_amps|_seconds|_percent|^voltage)$`)
 	// depotValue matches a label, a time zone, a voltage or a boolean, but not the words of a title.
-	depotValue = regexp.MustCompile(`(?i)=|^\pL+/\pL|^(UTC|\d{3} ?V?|true|false|yes|no)$`)
+	depotValue = regexp.MustCompile(`(?i)=|^\pL+/\pL|^(UTC|\d{3} ?V?|` + strings.Join(slices.Concat(trueWords, falseWords), "|") + `)$`)
 )
 
 var tableFormat = &sheet.Format{

@@ -159,3 +159,11 @@ func TestColumnsOfAnOCPPModel(t *testing.T) {
 	fleet.Depots[0].Chargers[0].FallbackAmps = 6
 	assert.Empty(t, fleet.ListWarnings())
 }
+
+func TestBooleanMayBeInTheLanguageOfTheSpreadsheet(t *testing.T) {
+	for cell, expected := range map[string]bool{"WAHR": true, "FALSCH": false, "VRAI": true, "FAUX": false, "ONWAAR": false, "FAŁSZ": false} {
+		fleet, err := topologycsv.Parse([]byte("depot;circuit;rating_amps;charger;max_amps;planned\nnorth;main;63;n1;16;" + cell))
+		require.NoError(t, err, cell)
+		assert.Equal(t, expected, fleet.Depots[0].Chargers[0].Planned, cell)
+	}
+}
