@@ -127,6 +127,8 @@ const (
 	ReachableOfflineSites = Behavior(Version5)
 	// SpareCurrentForJoiningDepots gives the first budget of a depot spare current that other depots may still hold.
 	SpareCurrentForJoiningDepots = Behavior(Version5)
+	// SimilarVehicleIDs accepts a new vehicle whose id has the key of another vehicle's.
+	SimilarVehicleIDs = Behavior(Version5)
 	// UnpairedRenames compares a renamed circuit in only some of its fields, and recognizes a removed depot only by its ids.
 	UnpairedRenames = Behavior(Version5)
 	// EqualControllerShares knows no ACTION_SET_SHARE, so each controller has the same share of the depots.

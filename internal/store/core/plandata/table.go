@@ -11,11 +11,12 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/facts"
 	"github.com/veltra-depots/ampgrant/internal/store/core/packed"
+	"github.com/veltra-depots/ampgrant/pkg/charger"
 )
 
 // Table has all items. Its zero value is empty.
 type Table struct {
-	// items maps getItemKey to an encoded wire.PlanningItem. The next four are derived from it.
+	// items maps getItemKey to an encoded wire.PlanningItem. The next six are derived from it.
 	items packed.Map
 	// depotItems has the key DEPOT/ITEM_KEY for each item.
 	depotItems packed.Map
@@ -23,6 +24,8 @@ type Table struct {
 	departureTimes packed.Map
 	// tagOwners maps the hash of a tag to its vehicle's id.
 	tagOwners packed.Map
+	// vehicleKeys has charger.HashVehicleID of each vehicle's id, followed by that id.
+	vehicleKeys packed.Map
 	// visitCounts maps VEHICLE/DEPOT to the number of the depot's departures that name the vehicle.
 	visitCounts counters
 	// itemCounts maps DEPOT/KIND to the number of such items.
@@ -88,7 +91,7 @@ func getTimeKey(departure *wire.Departure) string {
 func (t *Table) Clone() Table {
 	return Table{
 		items: t.items.Clone(), depotItems: t.depotItems.Clone(), departureTimes: t.departureTimes.Clone(), tagOwners: t.tagOwners.Clone(),
-		visitCounts: counters{t.visitCounts.Clone()}, itemCounts: counters{t.itemCounts.Clone()}, sizeBytes: t.sizeBytes,
+		vehicleKeys: t.vehicleKeys.Clone(), visitCounts: counters{t.visitCounts.Clone()}, itemCounts: counters{t.itemCounts.Clone()}, sizeBytes: t.sizeBytes,
 		revisions: counters{t.revisions.Clone()}, tagKey: t.tagKey,
 	}
 }
@@ -130,6 +133,9 @@ func (t *Table) updateIndexes(item *wire.PlanningItem, countChange int, update f
 	update(&t.depotItems, getDepotKey(header.DepotID, header.Kind, header.ID), "")
 	t.itemCounts.addValue(getDepotKey(header.DepotID, header.Kind, ""), countChange)
 	t.sizeBytes += countChange * len(encoded)
+	if item.Vehicle != nil {
+		update(&t.vehicleKeys, string(charger.HashVehicleID(header.ID))+header.ID, "")
+	}
 	for _, hash := range item.Vehicle.GetTagHashes() {
 		update(&t.tagOwners, string(hash), header.ID)
 	}

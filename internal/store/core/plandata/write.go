@@ -45,6 +45,8 @@ type Request struct {
 	Revision   uint64
 	UnixMicros int64
 	IsDryRun   bool
+	// AllowsSimilarVehicleIDs is set for migrate.SimilarVehicleIDs.
+	AllowsSimilarVehicleIDs bool
 }
 
 // Change is the edit of one item. Either side may be nil.
@@ -113,7 +115,7 @@ func (t *Table) ApplyBatch(request *Request, batch *wire.PlanningBatch) ([]Chang
 			return nil, refusal
 		}
 	}
-	if refusal := cmp.Or(t.checkTags(request, changes), t.checkLimits(changes)); refusal != nil || request.IsDryRun {
+	if refusal := cmp.Or(t.checkTags(request, changes), t.checkVehicleIDs(request, changes), t.checkLimits(changes)); refusal != nil || request.IsDryRun {
 		return nil, refusal
 	}
 	t.tagKey = tagKey
