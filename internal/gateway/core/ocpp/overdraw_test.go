@@ -37,7 +37,7 @@ func TestOldSampleOfOneConnectorHidesNoOverdrawOfTheOthers(t *testing.T) {
 				if round >= 3 {
 					require.LessOrEqual(t, h.now.Sub(time.UnixMicro(measuredAt)), 2*time.Second, "%s, %v A", name, otherAmps)
 					require.Greater(t, h.status.Ocpp.GetMeasuredAmps(), int32(11), "%s, %v A", name, otherAmps)
-					require.True(t, h.status.Ocpp.IsMeasurementLowerBound || name == "vacant", name)
+					require.Equal(t, name != "vacant", h.status.Ocpp.IsMeasurementLowerBound, name)
 				}
 			}
 		}

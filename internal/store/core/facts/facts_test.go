@@ -57,6 +57,7 @@ func listNumbers(t require.TestingT, log *facts.Log, selection facts.Selection) 
 func TestEachFactIsReadOnceOrIsInALoss(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		isUnbounded := rapid.Bool().Draw(t, "isUnbounded")
+		formatVersion := rapid.SampledFrom([]uint32{migrate.Version5, migrate.Version6}).Draw(t, "formatVersion")
 		stream := newStream(1, 1500<<10, 2<<20)
 		if isUnbounded {
 			stream = newStream(1, 1<<40, 1<<40)
@@ -74,10 +75,12 @@ func TestEachFactIsReadOnceOrIsInALoss(t *testing.T) {
 			"append": func(t *rapid.T) {
 				for range rapid.IntRange(1, 12).Draw(t, "count") {
 					latestNumber += rapid.Uint64Range(1, 3).Draw(t, "step")
-					queue.Append(migrate.Version5, latestNumber, buildData(latestNumber, rapid.SampledFrom([]int{10, 100 << 10}).Draw(t, "sizeBytes")))
+					queue.Append(formatVersion, latestNumber, buildData(latestNumber, rapid.SampledFrom([]int{10, 100 << 10}).Draw(t, "sizeBytes")))
 					appended = append(appended, latestNumber)
 				}
-				require.LessOrEqual(t, queue.GetSizeBytes(), stream.QueueBytes)
+				if formatVersion == migrate.Version5 { // From version 6 on, the leader's Drop bounds the queue.
+					require.LessOrEqual(t, queue.GetSizeBytes(), stream.QueueBytes)
+				}
 				queues = append(queues, queue)
 			},
 			"drop": func(t *rapid.T) {
