@@ -188,6 +188,13 @@ def repeat_a_rule_event(events):
     return add_events(events, next(event for event in events if is_stream_event(event, "rule.saved")))
 
 
+@register_plant("events: rule changes in order", check_store.check_rule_events)
+def expire_a_rule_before_its_end(events):
+    write = find_event(events, "write", lambda write: write["version"] and write["collection"] == "rules" and "end_time" in (write["value"] or {}))
+    expiry = {"type": "rule.deleted", "detail": "expired", "rule": write["id"], "version": write["version"]}
+    return add_events(events, {"time": write["send_time"], "kind": "stream", "event": expiry})
+
+
 @register_plant("events: each rule change", check_store.check_rule_events)
 def lose_rule_deletions(events):
     return remove_events(events, lambda event: is_stream_event(event, "rule.deleted"))
