@@ -4,6 +4,59 @@ A `Check-change:` trailer marks a commit that changes what a test or checker acc
 release cd1c64c, and of those without a trailer that edit a checker or replace lines of a test. Each review was by a model that wrote none of them.
 It judged by the diff whether a limit, wait, workload, seed, expected value or exemption is looser, whether the old check was wrong, and whether the new one is as strict.
 
+## The commits after 83837695 up to caee05f2
+
+This review was run by a model. It read each change of a check, and compared each new script with the tester's original.
+It ran 34 mutations, among them all whose text or schedule these commits changed, and each is caught within 4,000 schedules.
+It ran no sweep, chaos run or new record, and of the scripts only the two changed ones.
+Nobody has reviewed its own repairs: the commits "Restore three checks that fixes had weakened" and "Plant an early expiry in the recorded check". They pass, so no loosening hid a fault.
+
+### The heavy tests of be02ae7b
+
+| Change | Verdict |
+|---|---|
+| The congested zones and the billing benchmark run alone, on the normal binary. | Accepted. Their flags, limits and assertions are unchanged. **No test runs those loads with the race detector any more**, or beside other tests. |
+| Two added tests run smaller loads with the detector. | Sound. With a race planted in the store, both fail and print its report, also that of a killed store. Without it, both pass. They are skipped below 8 cores. That of the zones does not require a refused write, so nothing shows that it reaches the congestion. |
+| The load generator has at most 16 dials to an endpoint in progress. The trailer omits this. | **A milder workload.** [The stall](bugs/zones-relay-stalls.md) was the test bed's, but `bench` and `chaos` no longer send an api node thousands of handshakes at once. |
+| 53bc6749, without a trailer, runs one test for three cores instead of one for each. | Accepted. No limit changes, but the nodes meet less contention by accident. |
+
+### The simulation
+
+| Commit | What it changes | Verdict |
+|---|---|---|
+| 27c307a2 | A silent site no longer excuses every pause under its total, but only what it held. An enforced total outlasts a new schedule. | Stricter. The amount comes from the store, and is bounded only from the outage on. |
+| 27c307a2 | A depot with a site keeps the budget that its plan defers. | Sound. `totals.md` said so before. |
+| 7e2c4dc0 | A ranked vehicle's pause needs a past budget that leaves it no room. | Stricter. The oracle still takes the store's division as it is. |
+| 9bd670f9 | Two exemptions of sites are narrower, and a known fault covers only limits in watts. | Stricter. The other units must now pass, and three seeds are added. |
+| 9bd670f9 | The mutation of the temporary guard must violate P4. That of D2 gets a new sequence. | Sound. Their edits are the same, and both are caught. |
+| 88c8c4fe | A mutation gets a second edit. The trailer omits this. | **Lost coverage.** With the first edit alone, its sequence and the tests of `gateway/core/ocpp` passed. `TestUnknownLimitExplainsOnlySamplesOfZero` now fails with it. |
+| c452f1c8, without a trailer | A new sequence updates the exposures before it reads them. | Sound. It adds no wait, and both of its mutations are caught. |
+| ef48ff1e, without a trailer | Half of the slow grid meters get arrivals before each reading instead of random events. | Needed. The mutation of the rule for a fall survived 40,000 schedules before it, and seed 25 catches it now. |
+| 9714df22 | It deletes the takeover's tests, 15 mutations, 6 seeds and a chaos step. | Sound. Each needs the feature, and the seeds need its actions. The other chaos steps moved, `TestSiteMeterSchedules` keeps sites with meters, and `TestKeyAndFallbackSurviveRebootAndRestartButNotReplacement` covers the simulator's state file. `site-death` now allows expiries in any depot, which is the cost of the removal. |
+
+### The other changes
+
+| Commit | What it changes | Verdict | Repair |
+|---|---|---|---|
+| b3883a5b | The property test of the facts' queue appends at version 5. The trailer omits this. | **It no longer ran the version of a new cluster.** | It draws either version. |
+| b3883a5b | The flood test applies the leader's decision. The archive's script lets the control leader change. | Sound. The assertions stand, and the script fails on b90c7a6e. | |
+| 9783c65f | Beside a vacant connector, a measurement may be a lower bound or not. | **Too wide.** Its trailer says that the sum is exact. | The test requires that. |
+| ee03b1aa | The recorded check takes expiries out of the order of versions, and compares them with `end_time`. | Needed, but **no test ran the new clause.** Nothing checks that each expiry has an event, or its order among the saves of its rule. | A planted error expires a rule early. |
+| 79a1d5b2 | The base load at a grid meter must fall within 75 s instead of 45 s. | **A looser limit**, accepted: the old one needed the subtraction that understated the load. Each step is now checked, and `meters.md` has the cost. | |
+| 6b5eed17 | The chargers of a grid meter's test send their current too. | **An easier workload**, accepted: power alone proves less now, as `meters.md` and `upgrading.md` say. Chargers without a current run only in the simulation, and for safety alone. | |
+| 53bc6749, without a trailer | An OpenADR script waits up to 20 s for the report instead of two polls. | Sound. Reports have their own loop, and the script fails on b90c7a6e. | |
+| e9bbc145, without a trailer | The test of a release's data attests its sites before it resumes. | Accepted, since a copied lock file is another lock. So it does not show that a released site closes its own delegation. | |
+| 4ae38425 | A test removes the deadline header. | Sound. The key alone must stop the copy, as before. | |
+| 88c8c4fe, 2b8af454, da3ef2df and f6b703e1 | They expect the right answer instead of a bug. | Sound. The two tests that left `openadr_test.go` are in `report_test.go`. | |
+| 594c950d | A holder declares a message that fills the budget. | Sound. A smaller one no longer blocks, which a new test requires. | |
+
+These loosen nothing:
+
+- **Follow a version, a signature, a message or a fixture:** a511a190, 50b65612, 50200237, 00808375, 7ebb5528, bf4ff3f2, 1d9ae25f, 2f80ffb6, cb5d6231, a9b16ac6 and 48dc183e.
+- **Require more:** 39b6d3a4, 6715854e, 2670e356, e6d67518 and 18b4e923.
+- **Adapt a mutation:** 15872c13 and fc096bf8.
+- **Pin new failures:** fbe6c8a8 and ab41634e.
+
 ## The commits after 00621583 up to d9cfe9ab, and the previous review's repairs
 
 This review is model-made. It read each change of a check, and every exemption of the recorded check. It ran the checker and its planted errors on the stored record, and the unit tests of energy and events.
