@@ -148,4 +148,5 @@ then; [docs/](../docs) describes it as it is.
 - [Sessions and events that no takeover changes](stable-records.md)
 - [Two Raft groups on the same members](two-groups.md)
 - [Running beside v0.5.0](version-6.md)
+- [What the fixes after v0.5.0 cost the main job](fix-costs.md)
 - [The bug entries, by area](bugs/README.md)

@@ -23,7 +23,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 | [Dashboard](#dashboard) | 9 |
 | [Tests and open faults](#tests-and-open-faults) | 6 |
 | [After v0.4.0](#after-v040) | 3 |
-| [After v0.5.0](#after-v050) | 156 |
+| [After v0.5.0](#after-v050) | 159 |
 
 ## OCPP: billing and the CSMS
 
@@ -586,6 +586,8 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [A scheduled total gave a site 0 A](scheduled-total-gives-site-nothing.md)
 - [A refused device reached the CSMS once at each gateway](second-device-reaches-csms.md)
 - [One vehicle took its neighbour's fallback below `max_overload_seconds`](seeds-offline-division-ignores-rating.md)
+- [Sheets ignore text that they do not understand](sheets-ignore-unknown-text.md)
+- [Sheets in ordinary forms are refused](sheets-refuse-ordinary-forms.md)
 - [A copied or stolen site node](site-copied-or-stolen.md)
 - [A site's truthful report was clamped](site-report-clamped-below-hardware-maximum.md)
 - [A high voltage became an observed maximum](sites-grid-meter-in-watts-latches-false-maximum.md)
@@ -625,5 +627,6 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [A scheduled total relied on the step of a silent charger with an untrusted clock](total-relies-on-untrusted-step.md)
 - [A triggered sample was answered, and lost at a reconnect](triggered-sample-answered-from-memory.md)
 - [The manual described a filter of statuses that did not exist](triggered-status-is-relayed.md)
+- [An id in another letter case registers a second vehicle](vehicle-id-in-another-letter-case.md)
 - [A clock that was a week ahead deleted all events](wrong-clock-deletes-events.md)
 - [The zones' packet relay stalled beside the load generator](zones-relay-stalls.md)

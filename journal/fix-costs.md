@@ -1,0 +1,18 @@
+# What the fixes after v0.5.0 cost the main job
+
+The fixes add work to the main path: meters record draws in each scan, the record leader looks for removed chargers, and a gateway claims the outbox before it dials the CSMS. So `bench --workload peak` ran alternately at b90c7a6e and de445c75, three times each with new seeds, on an otherwise idle 32-core EPYC. Every run verified, and no lease expired.
+
+| 60,000 chargers, 5,000 changes/s | b90c7a6e | de445c75 |
+|---|---|---|
+| Native, 30 s: change, p99 in ms | 11.1, 10.5, 11.1 | 10.6, 11.0, 10.5 |
+| Safety cut, p99 in ms | 7.3, 6.8, 6.7 | 6.7, 7.6, 6.4 |
+| Cores | 5.9, 5.4, 6.0 | 5.5, 5.7, 5.6 |
+| KiB for each charger | 40.8, 41.1, 41.8 | 37.8, 37.5, 37.6 |
+| `vcpu_wait_s` | 4.4, 0.7, 0.8 | 1.9, 1.1, 0.7 |
+| OCPP 1.6, 20 s: change, p99 in ms | 15.0, 14.9, 14.0 | 14.8, 14.9, 14.4 |
+| Safety cut, p99 in ms | 9.6, 10.1, 9.2 | 9.0, 11.0, 8.5 |
+| Cores | 8.4, 8.0, 8.1 | 7.8, 8.0, 8.1 |
+| KiB for each charger | 66.7, 66.6, 65.2 | 65.5, 64.0, 64.9 |
+| `vcpu_wait_s` | 3.8, 4.9, 2.8 | 3.6, 13.5, 0.8 |
+
+The times do not differ beyond their spread. The comparison includes the work on density that followed b90c7a6e, which may hide a cost of the same size. This workload has no meters, sites, totals or CSMS, so it says nothing about the costs in their entries.
