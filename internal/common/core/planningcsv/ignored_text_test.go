@@ -242,6 +242,7 @@ func TestPriceIntervalsPassThroughAClockChange(t *testing.T) {
 		"Date,Period,EUR/kWh\n31.10.2027,01:00-02:00,1\n,02:00-03:00,2\n,02:00 – 03:00,3\n,03:00-04:00,4":      autumn,
 		"Date,Period,From,To,EUR/kWh\n31.10.2027,1,02:45,03:00,1\n,2,02:00,02:15,2":                            "00:45-01:00=1 01:00-01:15=2 ",
 		"Date,From,To,EUR/kWh\n28.03.2027,01:00,02:00,1\n,02:00,03:00,\n,03:00,04:00,2":                        "00:00-01:00=1 01:00-02:00=2 ",
+		"Period,1 day,EUR/kWh\nFrom,To,Price (EUR/kWh)\n31.10.2027 01:00,02:00,1":                              "23:00-00:00=1 ",
 		"MTU (CET/CEST),EUR/kWh\n31.10.2027 02:00 - 31.10.2027 03:00,1\n31.10.2027 02:00 - 31.10.2027 03:00,2": "00:00-01:00=1 01:00-02:00=2 ",
 	} {
 		prices, err := ParsePrices([]byte(text), evening, berlin)

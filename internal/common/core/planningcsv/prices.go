@@ -28,23 +28,29 @@ var priceColumns = columnSet{
 	intervalColumn: {"period", "delivery_period", "mtu"},
 }
 
-var priceFormat = &sheet.Format{
-	NameColumn: func(cell string) string {
-		if priceUnitPattern.MatchString(sheet.NormalizeName(cell)) {
-			return priceColumn
-		}
-		return priceColumns.nameColumn(cell)
-	},
-	RequiredColumns: "the columns start and price_per_kwh",
-	IsHeader: func(names []string) bool {
-		return (slices.Contains(names, startColumn) || slices.Contains(names, intervalColumn)) && slices.Contains(names, priceColumn)
-	},
-	IsDataRow: func(header, cells []string) bool {
-		start, _ := splitInterval(findCell(header, cells, intervalColumn))
-		_, timeErr := rules.ParseTypedTime(cmp.Or(findCell(header, cells, startColumn), start), time.Time{})
-		_, _, priceErr := splitQuantity(findCell(header, cells, priceColumn))
-		return timeErr == nil && priceErr == nil
-	},
+// newPriceFormat describes a sheet whose prices have their start in timeColumn, and which ignores ignoredColumn.
+func newPriceFormat(timeColumn, ignoredColumn string) *sheet.Format {
+	return &sheet.Format{
+		NameColumn: func(cell string) string {
+			if priceUnitPattern.MatchString(sheet.NormalizeName(cell)) {
+				return priceColumn
+			}
+			if column := priceColumns.nameColumn(cell); column != ignoredColumn {
+				return column
+			}
+			return ""
+		},
+		RequiredColumns: "the columns start and price_per_kwh",
+		IsHeader: func(names []string) bool {
+			return slices.Contains(names, timeColumn) && slices.Contains(names, priceColumn)
+		},
+		IsDataRow: func(header, cells []string) bool {
+			start, _ := splitInterval(findCell(header, cells, timeColumn))
+			_, timeErr := rules.ParseTypedTime(start, time.Time{})
+			_, _, priceErr := splitQuantity(findCell(header, cells, priceColumn))
+			return timeErr == nil && priceErr == nil
+		},
+	}
 }
 
 // priceUnitPattern matches a normalized column name that ends with the unit of a price.
@@ -105,19 +111,15 @@ type priceParser struct {
 }
 
 func newPriceParser(data []byte, now time.Time, depotLocation *time.Location) (*priceParser, *reader, error) {
-	table, err := sheet.Open(data, priceFormat)
+	p := &priceParser{sheet: &PriceSheet{signLines: map[string]int{}}, now: now, startColumn: startColumn}
+	// A title may start with "Period", so any header with a start comes first.
+	table, err := sheet.Open(data, newPriceFormat(startColumn, intervalColumn))
+	if table == nil {
+		p.startColumn = intervalColumn
+		table, err = sheet.Open(data, newPriceFormat(intervalColumn, endColumn))
+	}
 	if err != nil {
 		return nil, nil, err
-	}
-	p := &priceParser{sheet: &PriceSheet{signLines: map[string]int{}}, now: now, startColumn: startColumn}
-	ignoredColumn := intervalColumn
-	if !slices.Contains(table.Header, startColumn) {
-		p.startColumn, ignoredColumn = intervalColumn, endColumn
-	}
-	for index, column := range table.Header {
-		if column == ignoredColumn {
-			table.Header[index] = ""
-		}
 	}
 	r, err := newReader(table)
 	if err != nil {

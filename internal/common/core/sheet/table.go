@@ -71,6 +71,7 @@ func (f *Format) normalizeHeader(cells []string) []string {
 }
 
 // Open finds the first row that is a header. The rows above it must be titles. The error is an *invalid.Error.
+// The table is nil only if there is no header.
 func Open(data []byte, format *Format) (*Table, error) {
 	decoded, err := document.DecodeText(data)
 	if err != nil {
