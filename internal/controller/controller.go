@@ -135,16 +135,21 @@ func (c *Controller) run(ctx context.Context, store *storeclient.Client, records
 }
 
 func newController(config Config, store sessionOpener) *Controller {
-	c := &Controller{config: config, startTime: time.Now(), depots: map[string]*depot{}}
+	return (&Controller{config: config, startTime: time.Now(), periods: centralPeriods}).initialize(store)
+}
+
+// initialize completes c. The node's monitor is already serving, so it gets c's collectors and checks last.
+func (c *Controller) initialize(store sessionOpener) *Controller {
+	localNode := c.config.Node
+	c.depots, c.config.Reconciler.CountDepots = map[string]*depot{}, c.countDepots
 	c.relays.Store(new([]*relay))
-	c.config.Reconciler.CountDepots, c.periods = c.countDepots, centralPeriods
-	config.Node.SetHealthCheck(c.checkHealth)
-	c.scheduler, c.queries = newScheduler(config.Node.Batching, c.startTime), newQueryLimiters()
-	c.plans = newPlanQueue(config.Node.Registry)
+	c.scheduler, c.queries = newScheduler(localNode.Batching, c.startTime), newQueryLimiters()
+	c.plans = newPlanQueue(localNode.Registry)
 	c.refusalLog.First, c.refusalLog.Interval = 100, time.Second
 	c.session = newSession(c, store)
 	c.metrics, c.pathMetrics = newMetrics(c), newPathMetrics(c)
-	config.Node.SetReadinessCheck(c.checkReadiness)
+	localNode.SetHealthCheck(c.checkHealth)
+	localNode.SetReadinessCheck(c.checkReadiness)
 	return c
 }
 

@@ -65,10 +65,9 @@ type siteState struct {
 
 // NewSite returns the controller of a site node, which has no listener. Its process calls the methods of rpc.ControllerServer directly.
 func NewSite(config Config, store sessionOpener, identity *wire.Site) *Controller {
-	c := newController(config, store)
-	c.periods = sitePeriods
+	c := &Controller{config: config, startTime: time.Now(), periods: sitePeriods}
 	c.site = &siteState{identity: identity, bootOrigin: readBootClock() - time.Since(c.startTime), closure: reconciler.SiteClosure{LockID: identity.LockId}}
-	return c
+	return c.initialize(store)
 }
 
 // RunSite serves until ctx ends, and then closes its delegation if the store answers in time.

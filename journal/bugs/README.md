@@ -23,7 +23,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 | [Dashboard](#dashboard) | 9 |
 | [Tests and open faults](#tests-and-open-faults) | 6 |
 | [After v0.4.0](#after-v040) | 3 |
-| [After v0.5.0](#after-v050) | 159 |
+| [After v0.5.0](#after-v050) | 160 |
 
 ## OCPP: billing and the CSMS
 
@@ -589,6 +589,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [Sheets ignore text that they do not understand](sheets-ignore-unknown-text.md)
 - [Sheets in ordinary forms are refused](sheets-refuse-ordinary-forms.md)
 - [A copied or stolen site node](site-copied-or-stolen.md)
+- [A scrape of a starting site node raced with its construction](site-metrics-race.md)
 - [A site's truthful report was clamped](site-report-clamped-below-hardware-maximum.md)
 - [A high voltage became an observed maximum](sites-grid-meter-in-watts-latches-false-maximum.md)
 - [True grid readings were refused after OCPP vehicles had tapered](sites-grid-meter-refuses-true-readings.md)
