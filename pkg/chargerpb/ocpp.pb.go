@@ -1128,6 +1128,8 @@ type OcppSessionRecord struct {
 	SharesMeter bool `protobuf:"varint,12,opt,name=shares_meter,json=sharesMeter,proto3" json:"shares_meter,omitempty"`
 	// start_wh is only the first sample, because the charger has not told the start yet.
 	IsStartSampled bool `protobuf:"varint,13,opt,name=is_start_sampled,json=isStartSampled,proto3" json:"is_start_sampled,omitempty"`
+	// Its start has arrived late, and no sample has shown yet whether the charger uses transaction_id.
+	MayHaveLocalId bool `protobuf:"varint,14,opt,name=may_have_local_id,json=mayHaveLocalId,proto3" json:"may_have_local_id,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1249,6 +1251,13 @@ func (x *OcppSessionRecord) GetSharesMeter() bool {
 func (x *OcppSessionRecord) GetIsStartSampled() bool {
 	if x != nil {
 		return x.IsStartSampled
+	}
+	return false
+}
+
+func (x *OcppSessionRecord) GetMayHaveLocalId() bool {
+	if x != nil {
+		return x.MayHaveLocalId
 	}
 	return false
 }
@@ -1720,7 +1729,7 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x0fcleared_purpose\x18\x18 \x01(\tR\x0eclearedPurpose\x12+\n" +
 	"\x11reports_occupancy\x18\x19 \x01(\bR\x10reportsOccupancy\x12.\n" +
 	"\x13profile_doubt_epoch\x18\x1a \x01(\x04R\x11profileDoubtEpoch\x12*\n" +
-	"\x11zone_skew_seconds\x18\x1b \x01(\x11R\x0fzoneSkewSecondsJ\x04\b\x03\x10\x04J\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\b\x12\x10\x13\"\xd5\x04\n" +
+	"\x11zone_skew_seconds\x18\x1b \x01(\x11R\x0fzoneSkewSecondsJ\x04\b\x03\x10\x04J\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\b\x12\x10\x13\"\x80\x05\n" +
 	"\x11OcppSessionRecord\x12\x1b\n" +
 	"\toutlet_id\x18\x01 \x01(\x05R\boutletId\x126\n" +
 	"\asession\x18\x02 \x01(\v2\x1c.ampgrant.charger.v1.SessionR\asession\x12C\n" +
@@ -1735,7 +1744,8 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	" \x01(\bR\risInterrupted\x120\n" +
 	"\x14local_transaction_id\x18\v \x01(\tR\x12localTransactionId\x12!\n" +
 	"\fshares_meter\x18\f \x01(\bR\vsharesMeter\x12(\n" +
-	"\x10is_start_sampled\x18\r \x01(\bR\x0eisStartSampledB\v\n" +
+	"\x10is_start_sampled\x18\r \x01(\bR\x0eisStartSampled\x12)\n" +
+	"\x11may_have_local_id\x18\x0e \x01(\bR\x0emayHaveLocalIdB\v\n" +
 	"\t_start_wh\"A\n" +
 	"\x0eOcppConnectors\x12\x1b\n" +
 	"\toutlet_id\x18\x01 \x01(\x05R\boutletId\x12\x12\n" +

@@ -265,6 +265,7 @@ func (m *OcppSessionRecord) CloneVT() *OcppSessionRecord {
 	r.LocalTransactionId = m.LocalTransactionId
 	r.SharesMeter = m.SharesMeter
 	r.IsStartSampled = m.IsStartSampled
+	r.MayHaveLocalId = m.MayHaveLocalId
 	if rhs := m.EndedSessions; rhs != nil {
 		tmpContainer := make([]*Session, len(rhs))
 		for k, v := range rhs {
@@ -871,6 +872,9 @@ func (this *OcppSessionRecord) EqualVT(that *OcppSessionRecord) bool {
 		return false
 	}
 	if this.IsStartSampled != that.IsStartSampled {
+		return false
+	}
+	if this.MayHaveLocalId != that.MayHaveLocalId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2021,6 +2025,16 @@ func (m *OcppSessionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayHaveLocalId {
+		i--
+		if m.MayHaveLocalId {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.IsStartSampled {
 		i--
 		if m.IsStartSampled {
@@ -2857,6 +2871,9 @@ func (m *OcppSessionRecord) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsStartSampled {
+		n += 2
+	}
+	if m.MayHaveLocalId {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5729,6 +5746,26 @@ func (m *OcppSessionRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsStartSampled = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveLocalId", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayHaveLocalId = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -288,7 +288,7 @@ type BillingMessage struct {
 	FinishedUnixMicros int64 `protobuf:"varint,28,opt,name=finished_unix_micros,json=finishedUnixMicros,proto3" json:"finished_unix_micros,omitempty"`
 	// How often an operator has retried the message.
 	RetryCount uint32 `protobuf:"varint,29,opt,name=retry_count,json=retryCount,proto3" json:"retry_count,omitempty"`
-	// The OCPP message id of an attempt that the CSMS may have carried out, or empty. All later attempts use it.
+	// The OCPP message id of an attempt that the CSMS may have carried out, or empty. See GetAttemptID.
 	// The gateway sets it for a direct relay, and the store for the others.
 	UnansweredMessageId string `protobuf:"bytes,30,opt,name=unanswered_message_id,json=unansweredMessageId,proto3" json:"unanswered_message_id,omitempty"`
 	unknownFields       protoimpl.UnknownFields
