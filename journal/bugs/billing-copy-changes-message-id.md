@@ -5,6 +5,6 @@
 - **Cause:** The id changed after every error and every `billing retry`, also when an earlier copy may have been carried out.
 - **Fix:** The outbox stores the id of the first attempt without a reply as `unanswered_message_id`, and all later attempts use it. A restored message keeps the id of its first attempt after the restore.
 - **Not taken:** Never changing the id, because a CSMS that caches its replies would repeat a passing error. Returning to the original id, because the unanswered attempt may itself have followed an error.
-- **Tests:** `TestAllCopiesThatTheCSMSCarriesOutHaveOneID` runs all 81 sequences of four errors, rejections and lost replies, with and without the outbox. `TestCopyWhoseErrorTheCSMSRepeatsForItsIDIsRejected` covers such a cache.
-- **Cost:** A CSMS that caches an error for such an id fails on the message until a later one passes it. It is then rejected, and `retry` helps only once that cache has expired. The fix takes effect at cluster version 6.
+- **Tests:** `TestAllCopiesThatTheCSMSCarriesOutHaveOneID` runs all 81 sequences of four errors, rejections and lost replies, with and without the outbox.
+- **Cost:** A CSMS that caches an error for such an id never got the message, until [a later fix](billing-cached-error-blocks-outbox.md). The fix takes effect at cluster version 6.
 - **What remains:** If a direct relay loses its reply together with the charger's connection, the outbox knows of no copy. An error for the charger's repetition then still changes the id.

@@ -28,10 +28,20 @@ func NewBillingMessage(ocppVersion, action string, payload []byte, salt string, 
 	}
 }
 
+// minIDProbeErrorCount is how many errors and retries of an operator precede the first ID probe.
+const minIDProbeErrorCount = 5
+
+// IsIDProbe reports whether the attempt after failureCount failures has a new id, although the CSMS may have carried out a copy.
+// A CSMS may repeat an error for the id of that copy for ever, so from some point on every second attempt has a new one.
+func (m *BillingMessage) IsIDProbe(failureCount uint32) bool {
+	errorCount := failureCount + m.RetryCount
+	return m.UnansweredMessageId != "" && errorCount >= minIDProbeErrorCount && (errorCount-minIDProbeErrorCount)%2 == 0
+}
+
 // GetAttemptID returns the OCPP message id of the next attempt. It changes after an error, because a CSMS that recognizes
-// it would repeat that error. It stays once the CSMS may have carried out a copy, which it must be able to recognize.
+// it would repeat that error. Except in an ID probe, it stays once the CSMS may have carried out a copy, which it must be able to recognize.
 func (m *BillingMessage) GetAttemptID() string {
-	if m.UnansweredMessageId != "" || m.RetryCount == 0 && m.FailureCount == 0 {
+	if m.UnansweredMessageId != "" && !m.IsIDProbe(m.FailureCount) || m.RetryCount == 0 && m.FailureCount == 0 {
 		return cmp.Or(m.UnansweredMessageId, m.MessageId)
 	}
 	return m.MessageId + "-" + strconv.FormatUint(uint64(m.RetryCount), 36) + "-" + strconv.FormatUint(uint64(m.FailureCount), 36)

@@ -53,7 +53,7 @@ func (t *transaction) finishAttempt(request *wire.FinishBillingAttempt) {
 		message.ErrorCode, message.ErrorDescription = errorCode, errorDescription
 	}
 	message.AttemptCount++
-	mayBeCarriedOut := request.Outcome == wire.FinishBillingAttempt_OUTCOME_NO_REPLY || isPossiblyDuplicated(message, t.totals)
+	mayBeCarriedOut := request.Outcome == wire.FinishBillingAttempt_OUTCOME_NO_REPLY || message.UnansweredMessageId == "" && isPossiblyDuplicated(message, t.totals)
 	if mayBeCarriedOut && !migrate.NoUnansweredMessageIDs.AppliesTo(t.environment.FormatVersion) {
 		message.UnansweredMessageId = message.GetAttemptID()
 	}

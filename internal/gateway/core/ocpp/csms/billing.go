@@ -248,7 +248,10 @@ func (p *Proxy) selectEntry(now time.Time) *entry {
 func (p *Proxy) sendEntry(now time.Time, e *entry) {
 	e.message.IsPossiblyDuplicated = e.message.IsPossiblyDuplicated || e.sent != nil && e.sent.outcome.Outcome == outcomeNoReply
 	message := e.message.CloneVT()
-	message.FailureCount, message.Alias = e.errorCount, p.outbox.findAlias(message.TransactionId)
+	// Only the outbox makes ID probes, because it marks the message.
+	if message.Alias = p.outbox.findAlias(message.TransactionId); message.UnansweredMessageId == "" {
+		message.FailureCount = e.errorCount
+	}
 	e.sent = p.transmit(now, message, func(now time.Time, sent *transmission, reply *codec.Frame) {
 		if slices.Contains(p.billing.entries, e) {
 			p.finishEntry(now, e, reply)

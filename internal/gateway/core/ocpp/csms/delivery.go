@@ -17,6 +17,9 @@ import (
 // An error such as InternalError, or a missing reply, does not show whether the CSMS fails on one message or on all.
 // So once the first message has failed for about a minute, a later one follows each of its failures as a probe. In an
 // outage that fails too, and the order stays. If the CSMS takes it, an earlier message that fails once more is rejected.
+//
+// Nor does an error show whether the CSMS only repeats it for a known message id. An attempt under a new id, the ID probe,
+// follows such an error at once. In an outage it fails too, so the CSMS gets the id that it can recognize when it returns.
 
 const (
 	firstRetryDelay = time.Second
@@ -261,7 +264,8 @@ func (p *Proxy) concludeAttempt(now time.Time, outcome *wire.FinishBillingAttemp
 	a.outcome = outcome.CloneVT()
 	a.outcome.Sequence = sequence
 	hasFailed := outcome.Outcome == outcomeFailed || outcome.Outcome == outcomeNoReply
-	if hasFailed && !a.isProbe && sequence < d.provenSequence && a.sent.sentAt.Sub(d.provenAt) <= proofLifetime {
+	isIDProbeNext := outcome.Outcome == outcomeFailed && a.message.IsIDProbe(a.message.FailureCount+1)
+	if hasFailed && !a.isProbe && !isIDProbeNext && sequence < d.provenSequence && a.sent.sentAt.Sub(d.provenAt) <= proofLifetime {
 		a.outcome.Outcome, hasFailed = outcomeRejected, false
 	}
 	switch {
@@ -280,8 +284,8 @@ func (p *Proxy) concludeAttempt(now time.Time, outcome *wire.FinishBillingAttemp
 		}
 		isUnanswered := f.missingCount >= probeMissingCount && now.Sub(f.firstFailedAt) >= probeDelay
 		hasErrors := a.message.FailureCount+1 >= probeErrorCount && now.Sub(time.UnixMicro(a.message.FirstFailureUnixMicros)) >= probeDelay
-		f.isProbing = (hasErrors || isUnanswered) && p.outbox.queue.GetPendingCount() > 1
-		if d.retryAt = (time.Time{}); !f.isProbing {
+		f.isProbing = (hasErrors || isUnanswered) && !isIDProbeNext && p.outbox.queue.GetPendingCount() > 1
+		if d.retryAt = (time.Time{}); !f.isProbing && !isIDProbeNext {
 			d.retryAt = now.Add(p.getAttemptDelay(a.message, f.failureCount))
 		}
 	}

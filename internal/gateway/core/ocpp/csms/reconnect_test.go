@@ -139,12 +139,63 @@ func TestAllCopiesThatTheCSMSCarriesOutHaveOneID(t *testing.T) {
 	}
 }
 
-func TestCopyWhoseErrorTheCSMSRepeatsForItsIDIsRejected(t *testing.T) {
+// newUnansweredWorld returns a gateway with a sample that the CSMS has carried out without a reply.
+func newUnansweredWorld(t *testing.T) (*world, *gateway) {
 	w := newWorld(t)
 	g := w.connect(codec.Version16)
 	w.reactOnce(closesConnection)
 	w.sample(g, "5", 0)
-	w.react = failOnText(w.received[0].ID+`"`, "InternalError")
+	return w, g
+}
+
+func TestCopyWhoseErrorTheCSMSRepeatsForItsIDIsDeliveredAndMarked(t *testing.T) {
+	for _, errorCode := range []string{"InternalError", "ProtocolError"} {
+		w, g := newUnansweredWorld(t)
+		w.react = failOnText(w.received[0].ID+`"`, errorCode)
+		for range 5 {
+			w.advance(8 * time.Second)
+			w.retryRejected(g)
+		}
+		w.advance(5 * time.Second)
+		require.Len(t, w.accepted, 2, errorCode)
+		require.Zero(t, w.countMessages(pending)+w.countMessages(rejected), errorCode)
+		require.Equal(t, 1, w.countMessages(duplicates), errorCode)
+	}
+}
+
+// runOutageAfterLostReply returns the ids of the two copies that the CSMS carries out. It fails while isFailing is true.
+func runOutageAfterLostReply(t *testing.T, isFailing func(w *world, elapsed time.Duration) bool) (firstID, secondID string) {
+	w, _ := newUnansweredWorld(t)
+	startedAt := w.now
+	w.react = func(call codec.Frame) string {
+		if call.Action != "Heartbeat" && isFailing(w, w.now.Sub(startedAt)) {
+			return "InternalError"
+		}
+		return accepts
+	}
+	w.advance(4 * time.Minute)
+	require.Len(t, w.accepted, 2)
+	return w.accepted[0].ID, w.accepted[1].ID
+}
+
+func TestCopyKeepsItsIDThroughALongOutage(t *testing.T) {
+	for duration := 5 * time.Second; duration < 3*time.Minute; duration += 10 * time.Second {
+		firstID, secondID := runOutageAfterLostReply(t, func(_ *world, elapsed time.Duration) bool { return elapsed < duration })
+		require.Equal(t, firstID, secondID, "outage of %v", duration)
+	}
+}
+
+func TestKnownFaultOfAnOutageThatEndsJustBeforeANewID(t *testing.T) {
+	var failure error
+	if firstID, secondID := runOutageAfterLostReply(t, func(w *world, _ time.Duration) bool { return len(w.received) < 8 }); firstID != secondID {
+		failure = fmt.Errorf("the copies have the ids %s and %s", firstID, secondID)
+	}
+	knownbug.ExpectFailure(t, "an outage that ends just before a new id changes the id of a copy", "the copies have the ids", failure)
+}
+
+func TestCopyOnWhichTheCSMSFailsUnderEachIDIsRejected(t *testing.T) {
+	w, g := newUnansweredWorld(t)
+	w.react = failOnText(`"index":0`, "InternalError")
 	w.stop(g, "5")
 	w.advance(3 * time.Minute)
 	require.Equal(t, []string{`{"transactionId":5,"index":0}`, `{"transactionId":5}`}, listPayloads(w.accepted))
