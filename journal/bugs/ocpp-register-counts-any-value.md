@@ -37,5 +37,5 @@ Before the fixes, 82 of its 96 combinations failed. The other rows have tests in
 - After a start of 0, the energy before the first sample is missing from the session.
 - A station with a shared meter gets no energy from its register for sessions that were not reported.
 - A new device in local time is misdated if its first timestamp arrives within 6 s of its connection or from its queue, until two live messages have shown the zone.
-- A charger with its own positive transaction ids gets two sessions if it reconnects before its first sample.
+- A charger with its own positive transaction ids got two sessions if it reconnected before its first sample, until [a later fix](ocpp-local-id-splits-session.md).
 - Each grant has 3 or 4 more bytes, for the station's power.

@@ -288,6 +288,22 @@ func TestRestoredHandoverAddsNoEnergyToItsSession(t *testing.T) {
 	})
 }
 
+func TestLowSamplesAfterAReconnectKeepASampledStart(t *testing.T) {
+	for _, lowWh := range []int{0, lifetimeWh / 1000} {
+		r := newRecordingRun(t, codec.Version201, 1)
+		for index, registerWh := range []int{lifetimeWh, lifetimeWh + 300, lowWh, lowWh, lifetimeWh + 600, lifetimeWh + 900} {
+			if r.skipTime(time.Minute); index == 2 {
+				r.reconnect()
+			}
+			r.receive(`[2,"a","TransactionEvent",{"eventType":%q,"timestamp":%[2]q,"evse":{"id":1},"transactionInfo":{"transactionId":"t"},"meterValue":[{"timestamp":%[2]q,"sampledValue":[%[3]s]}]}]`,
+				cmp.Or(map[int]string{0: "Started", 5: "Ended"}[index], "Updated"), codec.FormatTime(r.now), formatRegister(registerWh, ""))
+			r.recordStatus()
+		}
+		sessions, _ := r.readRecords()
+		require.EqualValues(t, 900, sessions[0].Amount.GetEnergyWh(), "samples of %d Wh", lowWh)
+	}
+}
+
 func TestSessionsInLocalTimeAreDatedInUTC(t *testing.T) {
 	for _, offset := range []time.Duration{-5 * time.Hour, 2 * time.Hour} {
 		r := newRecordingRun(t, codec.Version16, 1)

@@ -26,9 +26,13 @@ type Register struct {
 	registerWh float64
 	// unconfirmedWh is the energy by the latest reading if that has not counted, and otherwise 0.
 	unconfirmedWh float64
+	// lowerStartWh is the latest reading if that is below a first value which nothing has confirmed, and otherwise 0.
+	lowerStartWh float64
 	// These are Unix seconds. risenAt is the time of the reading that gave energyWh.
 	startedAt, risenAt    int64
 	hasRegister, hasStart bool
+	// isStartConfirmed is set once a later reading has reached the first value.
+	isStartConfirmed bool
 	// isRelative is set while the samples count from the start of the transaction, although startWh does not.
 	isRelative bool
 	// isRateUnbounded is set once such a rise has been confirmed.
@@ -49,9 +53,11 @@ func (r *Register) Record(reading Reading, takenAt time.Time, maxWatts uint32) {
 		return
 	}
 	r.registerWh, r.hasOutletReading = *reading.RegisterWh, r.hasOutletReading || !reading.IsOfInlet
-	// A first value may be a wrong sample, and the inlet is another meter.
-	if !r.hasRegister || !r.hasStart && r.energyWh == 0 && r.registerWh < r.startWh || r.hasInletOrigin && !reading.IsOfInlet {
-		r.startWh, r.hasRegister, r.hasInletOrigin = r.registerWh-r.energyWh, true, reading.IsOfInlet
+	// The inlet is another meter.
+	if !r.hasRegister || r.hasInletOrigin && !reading.IsOfInlet {
+		r.startWh, r.lowerStartWh, r.hasRegister, r.hasInletOrigin = r.registerWh-r.energyWh, 0, true, reading.IsOfInlet
+	} else if !r.hasStart && !r.isStartConfirmed {
+		r.verifyFirstValue()
 	}
 	maxRiseWh := r.GetMaxRiseWh(takenAt, maxWatts)
 	if !r.selectOrigin(maxRiseWh) {
@@ -77,8 +83,30 @@ func (r *Register) Record(reading Reading, takenAt time.Time, maxWatts uint32) {
 	r.energyWh, r.risenAt = energyWh, takenAt.Unix()
 }
 
+// verifyFirstValue takes the first value for a wrong sample once two successive readings above 0 are lower, and do not fall.
+func (r *Register) verifyFirstValue() {
+	switch {
+	case r.registerWh >= r.startWh:
+		r.ConfirmStart()
+	case r.lowerStartWh > 0 && r.registerWh >= r.lowerStartWh:
+		r.startWh = r.lowerStartWh
+		r.ConfirmStart()
+	default:
+		r.lowerStartWh = r.registerWh
+	}
+}
+
+// ConfirmStart keeps lower readings from replacing the first value.
+func (r *Register) ConfirmStart() {
+	r.isStartConfirmed, r.lowerStartWh = true, 0
+}
+
 // recordStart ignores a second start, which may be a relative sample. One that follows other readings adds the energy before them.
 func (r *Register) recordStart(startWh float64, isOfInlet bool) {
+	if !r.hasStart && startWh > 0 && startWh <= r.lowerStartWh {
+		r.startWh = r.lowerStartWh
+		r.ConfirmStart()
+	}
 	switch earlierWh := r.startWh - startWh; {
 	case !r.hasRegister || r.startWh == 0 && r.energyWh == 0:
 		r.registerWh = startWh

@@ -43,3 +43,30 @@ func TestKnownFaultOfALastingJumpOfTheRegister(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "a lasting jump of the register counts", "has 50600 Wh", failure)
 }
+
+func TestSampledStartIsReplacedOnlyByTwoLowerReadingsThatFollowIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		registersWh []float64
+		expectedWh  float64
+	}{
+		"first sample too high":      {[]float64{90_000, 60_000, 60_300, 60_600}, 600},
+		"one sample of 0":            {[]float64{60_000, 0, 60_300, 60_600}, 600},
+		"two samples of 0":           {[]float64{60_000, 0, 0, 60_300, 60_600}, 600},
+		"one sample in kWh":          {[]float64{60_000, 60, 60_300, 60_600}, 600},
+		"two low samples while idle": {[]float64{60_000, 60_000, 60, 60, 60_300, 60_600}, 600},
+	} {
+		var register metering.Register
+		for index, registerWh := range test.registersWh {
+			register.Record(metering.Reading{RegisterWh: &registerWh}, startedAt.Add(time.Duration(index)*time.Minute), 22_000)
+		}
+		require.InDelta(t, test.expectedWh, register.GetEnergyWh(), 0, name)
+	}
+}
+
+func TestLateStartConfirmsAReadingBelowTheFirstSample(t *testing.T) {
+	var register metering.Register
+	for index, reading := range []metering.Reading{{RegisterWh: new(9e4)}, {RegisterWh: new(60_300.0)}, {StartWh: new(6e4), RegisterWh: new(60_600.0), IsFinal: true}} {
+		register.Record(reading, startedAt.Add(time.Duration(index)*time.Minute), 22_000)
+	}
+	require.InDelta(t, 600, register.GetEnergyWh(), 0)
+}

@@ -25,7 +25,7 @@ func (l *Log) BuildHandover() (handover []*chargerpb.OcppSessionRecord) {
 		}
 		t := &r.transaction
 		stored := &chargerpb.OcppSessionRecord{OutletId: int32(id), Session: r.session.CloneVT(), EndedSessions: slices.Clone(r.ended), TransactionId: t.id}
-		stored.LocalTransactionId, stored.SharesMeter = t.localID, l.sharesMeter
+		stored.LocalTransactionId, stored.MayHaveLocalId, stored.SharesMeter = t.localID, t.mayHaveLocalID, l.sharesMeter
 		if session := stored.Session; session != nil {
 			stored.StartDigest, stored.TransactionStartedAt, stored.IsUnplugged, stored.IsInterrupted = t.digest, t.startedAt.UnixMicro(), t.isUnplugged, t.isInterrupted
 			if r.isRunning() {
@@ -71,13 +71,16 @@ func (l *Log) ApplyHandover(now time.Time, handover []*chargerpb.OcppSessionReco
 		r.session, r.transaction = stored.Session.CloneVT(), transaction{
 			id: stored.TransactionId, digest: stored.StartDigest, earlierEnergyWh: stored.Session.GetEnergyWh(),
 			startedAt: time.UnixMicro(stored.TransactionStartedAt), isUnplugged: stored.IsUnplugged, isInterrupted: stored.IsInterrupted,
-			localID: stored.LocalTransactionId, isOnlyInherited: true, doubtEndsAt: now.Add(queueTimeout),
+			localID: stored.LocalTransactionId, mayHaveLocalID: stored.MayHaveLocalId, isOnlyInherited: true, doubtEndsAt: now.Add(queueTimeout),
 		}
 		l.sharesMeter = l.sharesMeter || stored.SharesMeter
 		if stored.TransactionEndedAt != 0 {
 			r.transaction.endedAt, r.transaction.inheritedAt = time.UnixMicro(stored.TransactionEndedAt), now
 		}
 		r.transaction.register.Record(reading, r.transaction.startedAt, l.maxWatts)
+		if stored.IsStartSampled {
+			r.transaction.register.ConfirmStart() // The session's energy on earlier connections counts from it.
+		}
 		r.ended, r.closedAt = slices.Clone(stored.EndedSessions), now
 	}
 	l.hasHandover = true

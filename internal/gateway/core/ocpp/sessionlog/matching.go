@@ -36,14 +36,32 @@ func (l *Log) findConnectorID(event *Event) int32 {
 		return r.transaction.id == "" || l.station.GetHighestID() <= 1 || event.Kind == EventEnd && !math.IsInf(l.findRiseWh(r, event), 1)
 	}
 	isRepeated := func(r *record) bool { return r.hasEndedBy(event) }
-	id := cmp.Or(findIndex(func(r *record) bool { return isRepeated(r) && hasID(r) }), l.findRunning(event, hasID), findIndex(isRepeated))
-	if id == 0 && !isProvisionalID(event.TransactionID) {
+	isProvisional := isProvisionalID(event.TransactionID)
+	hasSentEvent := func(r *record) bool {
+		return isRepeated(r) && (hasID(r) || isProvisional && r.transaction.localID == "")
+	}
+	runningID := l.findRunning(event, hasID)
+	if runningID > 0 && isProvisional && event.Kind == EventEnd {
+		runningID = l.resolveProvisionalEnd(event, runningID)
+	}
+	id := cmp.Or(findIndex(hasSentEvent), runningID, findIndex(isRepeated))
+	if id == 0 && !isProvisional {
 		id = findIndex(hasID)
 	}
 	if id > 0 {
 		return id
 	}
 	return l.findRunning(event, mayHaveID)
+}
+
+// resolveProvisionalEnd returns matchedID, whose transaction has had the id of event, unless the register of another fits better.
+// Several transactions may have one provisional id, and one may end before a sample has shown it.
+func (l *Log) resolveProvisionalEnd(event *Event, matchedID int32) int32 {
+	matchedRiseWh := l.findRiseWh(l.records[matchedID], event)
+	return cmp.Or(l.findRunning(event, func(r *record) bool {
+		t := &r.transaction
+		return t.localID == "" && (t.mayHaveLocalID || math.IsInf(matchedRiseWh, 1)) && l.findRiseWh(r, event) < matchedRiseWh
+	}), matchedID)
 }
 
 // findRunning returns the connector with the running candidate whose register fits event best, and then its tag. It returns 0 for a tie.
@@ -109,7 +127,8 @@ func (r *record) isOfLaterTransaction(event *Event) bool {
 	if id == "" || t.hasID(id) {
 		return false
 	}
-	return event.IsIDExact || r.isRunning() && t.isOnlyInherited && t.id != "" && !isProvisionalID(id) && event.OccurredAt.Sub(t.startedAt) > maxProvisionalAge
+	return event.IsIDExact || r.isRunning() && t.isOnlyInherited && t.id != "" && !t.mayHaveLocalID && !isProvisionalID(id) &&
+		event.OccurredAt.Sub(t.startedAt) > maxProvisionalAge
 }
 
 // isProvisionalID is true for an id that no CSMS assigns to an accepted transaction.
@@ -126,10 +145,12 @@ func (t *transaction) recordID(now time.Time, event *Event) {
 		t.doubtEndsAt = now.Add(queueTimeout)
 	}
 	switch {
-	case event.Kind != EventSamples || t.hasID(event.TransactionID):
+	case event.Kind != EventSamples:
+	case t.hasID(event.TransactionID):
+		t.mayHaveLocalID = false
 	case t.id == "":
 		t.id = event.TransactionID // The store may have missed the reply to its start.
 	case event.OccurredAt.Sub(t.startedAt) > maxClockError:
-		t.localID = event.TransactionID
+		t.localID, t.mayHaveLocalID = event.TransactionID, false
 	}
 }

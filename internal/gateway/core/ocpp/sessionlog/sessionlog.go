@@ -117,6 +117,8 @@ type transaction struct {
 	// localID is the id that its samples have instead, and previousID that of the transaction before it. Each may be empty.
 	id, localID, previousID string
 	digest                  uint64
+	// mayHaveLocalID is set from a start that has arrived late, as after a time offline, until a sample shows the id in use.
+	mayHaveLocalID bool
 	// isOnlyInherited is set while only the handover has shown it.
 	isOnlyInherited bool
 	// Before doubtEndsAt its end may wait in the charger's queue, which a sample without a transaction id may overtake.
@@ -197,8 +199,8 @@ func (l *Log) HandleEvent(now time.Time, event Event) (needsStorage bool) {
 	return l.applyEvent(now, event) || needsStorage
 }
 
-// applyEvent reports whether the energy of a transaction counts from event.
-func (l *Log) applyEvent(now time.Time, event Event) (isOrigin bool) {
+// applyEvent reports whether the energy of a transaction counts from event, or event has first shown its local id.
+func (l *Log) applyEvent(now time.Time, event Event) (needsStorage bool) {
 	if bytes.Equal(event.VehicleKey, l.resumeKey) {
 		event.VehicleKey = nil
 	}
@@ -224,7 +226,7 @@ func (l *Log) applyEvent(now time.Time, event Event) (isOrigin bool) {
 		r.startTransaction(now, start)
 		r.recordRegister(start, l.maxWatts)
 		r.recordVehicle(start)
-		isOrigin = true
+		needsStorage = true
 	}
 	if r.isRunning() && r.transaction.id == "" && event.Kind == EventSamples {
 		r.transaction.recordID(now, &event)
@@ -237,6 +239,7 @@ func (l *Log) applyEvent(now time.Time, event Event) (isOrigin bool) {
 		}
 		l.starting = r
 		r.startTransaction(now, &event)
+		r.transaction.mayHaveLocalID = !event.IsIDExact && now.Sub(event.OccurredAt) > maxClockError
 	case event.Kind == EventNeeds && (r.session == nil || r.isOverdue()):
 		r.pendingNeeds = &event
 	case r.isOfLaterTransaction(&event),
@@ -246,6 +249,7 @@ func (l *Log) applyEvent(now time.Time, event Event) (isOrigin bool) {
 		r.startTransaction(now, &event)
 		r.session.StartedAt = 0
 	}
+	lackedLocalID := r.transaction.localID == ""
 	if r.isRunning() {
 		r.transaction.recordID(now, &event)
 	}
@@ -262,7 +266,7 @@ func (l *Log) applyEvent(now time.Time, event Event) (isOrigin bool) {
 	}
 	l.recordStartRegister(r)
 	origin := r.transaction.register.GetStartWh()
-	return isOrigin || origin != nil && (previousOrigin == nil || *origin != *previousOrigin)
+	return needsStorage || lackedLocalID && r.transaction.localID != "" || origin != nil && (previousOrigin == nil || *origin != *previousOrigin)
 }
 
 // recordUnassigned takes an event without a connector. startIndex is that of its transaction in unassignedStarts, or -1.
