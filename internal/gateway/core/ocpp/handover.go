@@ -7,6 +7,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/connector"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/profile"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/sessionlog"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -68,7 +69,8 @@ func (s *Session) applyHandover(now time.Time, handover *chargerpb.OcppHandover)
 	for _, c := range s.station.ApplyHandover(now, now.Add(-stopRetryDelay), handover) {
 		s.confirmTransaction(c)
 	}
-	if s.clock.timestamps.inheritZone(time.Duration(handover.GetZoneSkewSeconds()) * time.Second) {
+	if s.clock.timestamps.inheritZone(time.Duration(handover.GetZoneSkewSeconds())*time.Second, sessionlog.FindLastEventTime(handover.GetSessions())) {
+		s.sessions.VisitEarlyStarts(s.clock.timestamps.verifyInheritedZone)
 		s.sessions.RedateEarlyEvents(s.clock.correctTimestamp)
 	}
 	s.sessions.ApplyHandover(now, handover.GetSessions())

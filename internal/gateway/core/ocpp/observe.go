@@ -95,6 +95,9 @@ func (s *Session) dateMessage(now time.Time, report *codec.Report, timestamp cod
 		if now.Sub(s.openedAt) > connector.NextReportTimeout && !s.backlog.exists() && s.sessions.IsKnownEmpty() {
 			s.clock.timestamps.presumeZone(now.Sub(message.WrittenAt))
 		}
+		if report.MeterStart != "" || report.EventType == "Started" {
+			s.clock.timestamps.verifyInheritedZone(now, message.WrittenAt)
+		}
 		message.OccurredAt = now.Add(min(s.clock.convertTimestamp(now, message.WrittenAt).Sub(now), 0))
 	}
 	message.IsQueued = report.Offline == "true" || now.Sub(message.OccurredAt) > metering.MaxSampleAge

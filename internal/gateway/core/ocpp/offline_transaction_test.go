@@ -113,3 +113,19 @@ func TestKnownFaultOfABackupBetweenAnOfflineStartAndItsFirstSample(t *testing.T)
 	}
 	knownbug.ExpectFailure(t, "a restored offline start gets the energy of a later transaction", "has 2000 Wh", failure)
 }
+
+func TestKnownFaultOfAClockThatIsSetLongBeforeAQueuedStart(t *testing.T) {
+	r := newRecordingRun(t, codec.Version16, 1)
+	r.connect()
+	r.handover.ZoneSkewSeconds = -3600
+	r.sendGrant(20, 20)
+	queue := offlineQueue{startedAt: r.now}
+	queue.addStart(1, 1, lifetimeWh)
+	r.sendMessage(queue.messages[0])
+	sessions, _ := r.readRecords()
+	var failure error
+	if offset := queue.startedAt.Add(time.Minute).Sub(time.UnixMicro(sessions[0].Start)).Round(time.Minute); offset != 0 {
+		failure = fmt.Errorf("the session starts %v early", offset)
+	}
+	knownbug.ExpectFailure(t, "a queued start is dated in the zone that the charger has left", "starts 1h0m0s early", failure)
+}

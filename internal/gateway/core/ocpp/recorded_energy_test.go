@@ -331,6 +331,38 @@ func TestSessionsInLocalTimeAreDatedInUTC(t *testing.T) {
 	}
 }
 
+func TestSessionsThatAreQueuedAfterTheClockIsSetToUTCKeepTheirDates(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
+		for _, offset := range []time.Duration{-time.Hour, time.Hour} {
+			for _, isHandoverEarly := range []bool{false, true} {
+				r := newRecordingRun(t, version, 1)
+				r.connect()
+				r.handover = nil
+				r.sendGrant(20, 20)
+				local, corrected := meteredModel{}.listMessages(version, r.now.Add(offset)), meteredModel{}.listMessages(version, r.now)
+				countPerSession := len(local) / 3
+				for _, message := range local[:countPerSession] {
+					message.sentAt = message.sentAt.Add(-offset)
+					r.sendMessage(message)
+				}
+				r.now = r.now.Add(20 * time.Minute)
+				if r.connect(); isHandoverEarly {
+					r.sendGrant(20, 20)
+				}
+				for _, message := range corrected[countPerSession:] {
+					r.sendMessage(message)
+				}
+				r.sendGrant(20, 20)
+				sessions, _ := r.readRecords()
+				require.Len(t, sessions, 3)
+				for index, session := range sessions {
+					require.InDelta(t, corrected[index*countPerSession].sentAt.UnixMicro(), session.Start, 1e6, "offset %v, isHandoverEarly %t, session %d", offset, isHandoverEarly, index)
+				}
+			}
+		}
+	})
+}
+
 func TestStopsWithOneIDEndTheirOwnConnectors(t *testing.T) {
 	h := newScriptedHarness(t, codec.Version16)
 	h.encoding.ConnectorCount = 2

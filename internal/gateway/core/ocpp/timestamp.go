@@ -25,6 +25,9 @@ type timestampSkew struct {
 	candidateAt time.Time
 	// isCandidateSteady is set once a later message has been equally old.
 	isCandidateSteady bool
+	// isInherited is set while confirmed is only from the handover, whose latest event of a transaction is at lastEventAt.
+	isInherited bool
+	lastEventAt time.Time
 }
 
 // presumeZone takes the skew of a message that is not queued, unless an earlier one has had a timestamp.
@@ -43,11 +46,22 @@ func (t *timestampSkew) getZoneSkew() time.Duration {
 }
 
 // inheritZone takes getZoneSkew of an earlier connection, and reports whether that applies.
-func (t *timestampSkew) inheritZone(zoneSkew time.Duration) (isApplied bool) {
+func (t *timestampSkew) inheritZone(zoneSkew time.Duration, lastEventAt time.Time) (isApplied bool) {
 	if isApplied = zoneSkew != 0 && t.confirmed == 0 && !t.isCandidateSteady; isApplied {
-		t.confirmed = zoneSkew
+		t.confirmed, t.isInherited, t.lastEventAt = zoneSkew, true, lastEventAt
 	}
 	return isApplied
+}
+
+// verifyInheritedZone takes the timestamp of a transaction's start, and drops an inherited zone if only UTC dates that between
+// lastEventAt and receivedAt. The clock has then been set meanwhile. Other messages, such as a status, may have an older time.
+func (t *timestampSkew) verifyInheritedZone(receivedAt, timestamp time.Time) {
+	isPossible := func(startedAt time.Time) bool {
+		return t.lastEventAt.Sub(startedAt) <= metering.MaxSampleAge && startedAt.Sub(receivedAt) <= metering.MaxSampleAge
+	}
+	if t.isInherited && isPossible(timestamp) && !isPossible(timestamp.Add(t.confirmed)) {
+		t.confirmed, t.isInherited = 0, false
+	}
 }
 
 // convertTimestamp returns the gateway's time for a timestamp in a message that has arrived at now.
@@ -61,9 +75,9 @@ func (c *clockState) convertTimestamp(now, timestamp time.Time) time.Time {
 		// A queue that lags by a constant time looks the same, so only these causes count.
 		switch zoneOffset := skew.Round(zoneStep); {
 		case (skew - zoneOffset).Abs() <= metering.MaxSampleAge:
-			t.confirmed = zoneOffset
+			t.confirmed, t.isInherited = zoneOffset, false
 		case skew < 0 || timestamp.Before(profile.GuardStart):
-			t.confirmed = skew
+			t.confirmed, t.isInherited = skew, false
 		}
 	}
 	return c.correctTimestamp(now, timestamp)

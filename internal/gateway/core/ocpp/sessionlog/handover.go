@@ -41,6 +41,27 @@ func (l *Log) BuildHandover() (handover []*chargerpb.OcppSessionRecord) {
 	return handover
 }
 
+// FindLastEventTime returns the latest start, end or final reading of a transaction in handover, or the Unix epoch.
+func FindLastEventTime(handover []*chargerpb.OcppSessionRecord) time.Time {
+	var lastUnixMicros int64
+	for _, stored := range handover {
+		lastUnixMicros = max(lastUnixMicros, stored.TransactionStartedAt, stored.TransactionEndedAt)
+		for _, ended := range stored.EndedSessions {
+			lastUnixMicros = max(lastUnixMicros, ended.GetSampledAt())
+		}
+	}
+	return time.UnixMicro(lastUnixMicros)
+}
+
+// VisitEarlyStarts passes the timestamp of each start that waits for the handover to visit.
+func (l *Log) VisitEarlyStarts(visit func(receivedAt, timestamp time.Time)) {
+	for index := range l.earlyEvents {
+		if event := &l.earlyEvents[index]; event.Kind == EventStart && !event.WrittenAt.IsZero() {
+			visit(event.receivedAt, event.WrittenAt)
+		}
+	}
+}
+
 // RedateEarlyEvents precedes ApplyHandover if only the handover has shown how to read the charger's timestamps.
 func (l *Log) RedateEarlyEvents(convert func(receivedAt, timestamp time.Time) time.Time) {
 	for index := range l.earlyEvents {
