@@ -44,6 +44,19 @@ let the total read `enforced` before the site has told of a charger that ignored
 - The assignment never carried `site_node`, so no owner knew it. A site reported only its configured fallbacks for a scheduled total. It also gave up the current that its plan deferred, and planned with the margins of a depot without a site, both against the manual.
 - The bound on a site's report (D12) counted an uncontrolled OCPP charger at `max_amps`, and the site at `hardware_max_amps`. A truthful report could so be clamped, and its total never read `enforced`.
 
+## A site's part of a distant start
+
+Letting a site claim its whole offline limit was too much. A central depot claims only its fallbacks before the demand lead, so an idle site held 120 of 120 A, and its outage stopped all other depots for the window.
+
+| Option | Verdict |
+|---|---|
+| Follow the plugged vehicles long before the start | Not built. They say nothing of an evening's vehicles, and each arrival would resend the scheduled budgets |
+| A part in proportion to the ratings | Not built. A site of 2,000 A beside a depot of 50 A would leave it 3 of 120 A |
+| Bound the site's claim, and divide in proportion | Not built. Beside large offline limits of central depots, the site would get almost nothing again |
+| Configured fallbacks for all, then an equal part for each site, before any other offline limit | Chosen. A site also gets what the others' ratings leave, so a total that cannot bind costs it nothing |
+
+Only goals change. `raiseBudget` still gives out no current that another depot holds.
+
 ## The pauses of ranked vehicles
 
 Under a total, the oracle also excused each pause of a ranked vehicle without a fallback or floor. It now keeps each depot's past budgets, and requires that one of them leaves that vehicle no room in the plan's order.

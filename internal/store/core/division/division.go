@@ -40,6 +40,8 @@ type Claim struct {
 	StageAmps [stageCount]int32
 	// FloorAmps is the part of StageMinimum that is served after every other claim's rest of that stage.
 	FloorAmps int32
+	// ReservedAmps is the part of StageStandby that is served before any claim's rest of that stage.
+	ReservedAmps int32
 	// Less than LowestStartAmps starts no vehicle, and each HighestStartAmps starts another.
 	LowestStartAmps, HighestStartAmps int32
 	// Rank orders the claims for what cannot be divided in proportion. The lowest is first.
@@ -82,14 +84,16 @@ func (c *Claim) FitsMinimums() bool {
 	return c.getNeededAmps() <= c.AvailableAmps
 }
 
-// getKeptAmps returns the part of a stage that is served first, because the claim has it already.
-// Moving that current could pause a vehicle, and would start none in another depot.
+// getKeptAmps returns the part of a stage that is served first, because it is reserved or the claim has it already.
+// Moving the latter could pause a vehicle, and would start none in another depot.
 func (c *Claim) getKeptAmps(stage int) int32 {
 	switch {
 	case stage == StageWorstCaseMinimum && c.CannotRise, stage == StageMinimum && c.IsFromBackup:
 		return c.PreviousAmps
 	case stage == StageWorstCaseMinimum, stage == StageMinimum && c.CannotRise:
 		return min(c.StageAmps[stage], c.PreviousAmps)
+	case stage == StageStandby:
+		return min(c.StageAmps[stage], c.ReservedAmps)
 	}
 	return 0
 }

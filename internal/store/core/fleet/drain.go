@@ -135,7 +135,8 @@ func (f *Fleet) FillSlots(rebuild DepotRebuild, movable map[string]MovableRecord
 			f.Host.LowerDuplicateAmps(target.Depot, rebuild.DrainingRecords[index].Record.GetPinnedAmps(), f.Host.GetRevision())
 		}
 	}
-	addedAmps, previousBaseLoadAmps := target.moveSumCeilings(records, f.Host.GetUnixMicros()), target.Depot.Loads.BaseLoadAmps
+	addedAmps, hasChanged := target.moveSumCeilings(records, f.Host.GetUnixMicros())
+	previousBaseLoadAmps := target.Depot.Loads.BaseLoadAmps
 	if d := target.Depot; d.Delegation != nil && d.Summary != nil && d.Summary.TimeZone != target.Config.GetTimeZone() {
 		f.Host.RenewSiteBudgets(d)
 	}
@@ -144,7 +145,7 @@ func (f *Fleet) FillSlots(rebuild DepotRebuild, movable map[string]MovableRecord
 	}
 	target.SaveLayout()
 	target.Depot.SetRecords(records)
-	if addedAmps += max(target.Depot.Loads.BaseLoadAmps-previousBaseLoadAmps, 0); addedAmps > 0 && !f.IsReplaying(migrate.FirstDivision) {
+	if addedAmps += max(target.Depot.Loads.BaseLoadAmps-previousBaseLoadAmps, 0); (hasChanged || addedAmps > 0) && !f.IsReplaying(migrate.FirstDivision) {
 		f.Host.ForgetEditedReports(target.Depot, addedAmps)
 	}
 }

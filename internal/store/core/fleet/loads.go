@@ -14,6 +14,8 @@ type Loads struct {
 	Voltage int32
 	// BaseLoadAmps is that of the root circuit without readings. Format version 2 used RootBaseLoadAmps, which omits the circuits below.
 	BaseLoadAmps, RootBaseLoadAmps int32
+	// FallbackAmps is the sum of the configured fallbacks on the most loaded phase.
+	FallbackAmps int32
 	// These two replace BaseLoadAmps in a removed depot. The second includes its high readings.
 	removedBaseLoadAmps, removedWorstCaseAmps int32
 	// isBaseLoadTaken is set if other depots have gained at least removedBaseLoadAmps together with its chargers.
@@ -51,8 +53,12 @@ func (l *Layout) summarizeLoads() Loads {
 			loads.removedBaseLoadAmps, loads.removedWorstCaseAmps, loads.isBaseLoadTaken = amps, worstCaseAmps, l.TakenBaseLoadAmps >= amps
 		}
 	}
+	var fallbackSums [3]int32
 	for index, slot := range l.Slots {
-		phaseMask := slot.Charger.PhaseMask | slot.Displacement.GetPhaseMask()
+		phaseMask := slot.getPossiblePhaseMask()
+		for phase := range fallbackSums {
+			fallbackSums[phase] += slot.Charger.FallbackAmps * int32(phaseMask>>phase&1)
+		}
 		loads.Slots[index] = SlotLoad{
 			phaseMask: uint8(phaseMask), IsForeign: slot.IsForeign, isUncontrolled: IsUncontrolled(slot.Charger), isOCPP: slot.Charger.Ocpp != nil,
 			MinAmps: int16(slot.Charger.MinAmps), FallbackAmps: int16(slot.Charger.FallbackAmps), highestAmps: int16(max(slot.Charger.MaxAmps, slot.Charger.HardwareMaxAmps)),
@@ -62,6 +68,7 @@ func (l *Layout) summarizeLoads() Loads {
 			loads.ForeignSlots = append(loads.ForeignSlots, ForeignSlot{slot.Charger.Id, index})
 		}
 	}
+	loads.FallbackAmps = slices.Max(fallbackSums[:])
 	return loads
 }
 

@@ -11,12 +11,12 @@ import (
 const voidSumCeiling = math.MaxInt32
 
 // moveSumCeilings puts the depot's sum ceilings in the order of the edited layout l, whose slots have
-// records. It voids those of the circuits on which a charger may draw more than they counted,
-// and returns the most by which the load may exceed their count.
-func (l *Layout) moveSumCeilings(records []BoundRecord, unixMicros int64) (addedAmps int32) {
+// records. It voids those of the circuits on which a charger may draw more than they counted.
+// hasChanged reports such a charger, and addedAmps is the most by which the depot's whole load may exceed its count.
+func (l *Layout) moveSumCeilings(records []BoundRecord, unixMicros int64) (addedAmps int32, hasChanged bool) {
 	d := l.Depot
 	if len(d.SumCeilings) == 0 {
-		return topology.MaxCircuitAmps
+		return topology.MaxCircuitAmps, true
 	}
 	old := d.DecodeLayout()
 	old.SetConfig(old.GetLastConfig())
@@ -35,20 +35,24 @@ func (l *Layout) moveSumCeilings(records []BoundRecord, unixMicros int64) (added
 	for index, slot := range l.Slots {
 		oldIndex, exists := oldIndexes[slot.Charger.Id]
 		r := &records[index].Record
-		if r.IsDrained() || exists && !l.raisedChargerIDs[slot.Charger.Id] && *r == d.Records[oldIndex] && slot.drawsAsBefore(&old.Slots[oldIndex], r) {
+		drawsAsBefore := exists && !l.raisedChargerIDs[slot.Charger.Id] && *r == d.Records[oldIndex] && slot.drawsAsBefore(&old.Slots[oldIndex], r)
+		if r.IsDrained() || drawsAsBefore && slot.isWiredAsBefore(&old.Slots[oldIndex]) {
 			continue
 		}
 		for _, id := range slices.Concat(slot.CircuitPath, slot.Displacement.GetCircuitIds()) {
 			delete(offsets, id)
 		}
-		addedAmps += max(r.LimitCeilingAmps, r.FallbackCeilingAmps, 1)
+		// The depot's load has each of its chargers once, on whichever circuit that is.
+		if hasChanged = true; !drawsAsBefore || slot.getPossiblePhaseMask() != old.Slots[oldIndex].getPossiblePhaseMask() {
+			addedAmps += max(r.LimitCeilingAmps, r.FallbackCeilingAmps, 1)
+		}
 	}
 	moveCeilings := func(ceilings []int32) (moved []int32) {
 		for _, circuit := range l.GetLastConfig().GetCircuits() {
 			offset, isKept := offsets[circuit.Id]
 			isKept = isKept && (!hasPassedStep || circuit.RatingAmps >= oldRatings[circuit.Id])
 			// Every draining charger counts on the root, whatever its id.
-			if !isKept || circuit.Parent == "" && (addedAmps > 0 || len(old.CircuitPaths[circuit.Id]) > 1) {
+			if !isKept || circuit.Parent == "" && (hasChanged || len(old.CircuitPaths[circuit.Id]) > 1) {
 				moved = append(moved, slices.Repeat([]int32{voidSumCeiling}, valueCount)...)
 			} else {
 				moved = append(moved, ceilings[offset:][:valueCount]...)
@@ -62,13 +66,18 @@ func (l *Layout) moveSumCeilings(records []BoundRecord, unixMicros int64) (added
 		d.StepFreeSumCeilings = nil
 	}
 	d.SumCeilings = moveCeilings(d.SumCeilings)
-	return addedAmps
+	return addedAmps, hasChanged
 }
 
 func (s *Slot) drawsAsBefore(old *Slot, r *Record) bool {
 	// A charger that ignores its limits counts at its configured maximum, which the edit may have raised.
-	if r.IsOverdrawing && !s.Charger.EqualVT(old.Charger) {
-		return false
-	}
+	return !r.IsOverdrawing || s.Charger.EqualVT(old.Charger)
+}
+
+func (s *Slot) getPossiblePhaseMask() uint32 {
+	return s.Charger.PhaseMask | s.Displacement.GetPhaseMask()
+}
+
+func (s *Slot) isWiredAsBefore(old *Slot) bool {
 	return s.Charger.PhaseMask == old.Charger.PhaseMask && slices.Equal(s.CircuitPath, old.CircuitPath) && s.Displacement.EqualVT(old.Displacement)
 }

@@ -25,8 +25,12 @@ func newRatedSiteDepot() *wire.Depot {
 }
 
 func newSiteTotalHarness(t *testing.T) *siteTotalHarness {
+	return newSiteTotalHarnessWith(t, newRatedSiteDepot())
+}
+
+func newSiteTotalHarnessWith(t *testing.T, north *wire.Depot) *siteTotalHarness {
 	h := &siteTotalHarness{harness: newFleetHarness(t)}
-	h.requireSaved(allowLoosening(newTopologyWrite(nil, newRatedSiteDepot())))
+	h.requireSaved(allowLoosening(newTopologyWrite(nil, north)))
 	h.registerSite(1, "first")
 	h.epoch = h.getStoredNorth().Epoch
 	write := &wire.DepotWrite{SumCeilings: []int32{100, 100, 0}}
@@ -253,4 +257,80 @@ func TestClosedSiteHoldsNoMoreThanItsRating(t *testing.T) {
 		assert.EqualValues(t, 20, h.settleSouth(100), "after south has had spare current")
 		assert.False(t, h.readTotal().IsEnforced)
 	}
+}
+
+// The site's budget caps its root, whatever the circuits below it are.
+func TestRewiringAtAnOfflineSiteAddsLoadOnlyOnOtherPhases(t *testing.T) {
+	for name, test := range map[string]struct {
+		edit         func(*wire.Depot)
+		expectedAmps int32
+	}{
+		"renamed panel": {func(depot *wire.Depot) {
+			depot.Circuits[1].Id = "panel"
+			for _, charger := range depot.Chargers {
+				charger.Circuit = "panel"
+			}
+		}, 30},
+		"renamed root": {func(depot *wire.Depot) {
+			depot.Circuits[0].Id, depot.Circuits[1].Parent, depot.Circuits[2].Parent = "main", "main", "main"
+		}, 30},
+		"moved charger":    {func(depot *wire.Depot) { depot.Chargers[0].Circuit = "right" }, 30},
+		"rephased charger": {func(depot *wire.Depot) { depot.Chargers[0].PhaseMask = 2 }, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			depot := newRatedSiteDepot()
+			depot.Chargers[0].PhaseMask = 1
+			h := newSiteTotalHarnessWith(t, depot.CloneVT())
+			h.divideEqually(newTotal(60))
+			h.setOutage(true)
+			test.edit(depot)
+			h.requireSaved(allowLoosening(newTopologyWrite(nil, depot)))
+			assert.Equal(t, test.expectedAmps, h.settleSouth(100))
+			assert.False(t, h.readTotal().IsEnforced)
+		})
+	}
+}
+
+// divideDistantTotal saves a total that starts in an hour. Each depot reports the given DepotDemand.FallbackAmps.
+func (h *siteTotalHarness) divideDistantTotal(totalAmps, siteAmps, southAmps int32) {
+	total := newTotal(totalAmps)
+	total.StartUnixMicros = new(h.now.Add(time.Hour).UnixMicro())
+	h.requireSaved(newRuleWrite("utility", "feeder", total))
+	newUsage := func(index int) *wire.BudgetUsage {
+		budget := h.readTotal().Budgets[index]
+		return &wire.BudgetUsage{RuleId: "feeder", Version: budget.Version, HeldAmps: budget.Amps, HeldFromUnixMicros: *total.StartUnixMicros}
+	}
+	for range 4 {
+		h.writeAsSite(&wire.DepotWrite{BudgetReport: &wire.BudgetReport{Demand: &wire.DepotDemand{FallbackAmps: siteAmps}, Usages: []*wire.BudgetUsage{newUsage(0)}}})
+		h.reportDemand("south", &wire.DepotDemand{FallbackAmps: southAmps}, newUsage(1))
+	}
+}
+
+// The configured fallbacks are 24 A in north and 6 A in south. North reports an offline limit of 100 A.
+func TestSiteHoldsAnEqualPartOfADistantTotal(t *testing.T) {
+	for name, test := range map[string]struct{ totalAmps, southRatingAmps, southReportedAmps, expectedAmps int32 }{
+		"equal part beside the fallbacks": {90, 2000, 6, 54},
+		"large offline limit in south":    {90, 2000, 2000, 54},
+		"low rating in south":             {90, 16, 6, 74},
+		"no room for the fallbacks":       {15, 2000, 6, 12},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, south := newSiteTotalHarness(t), newDepot("south", "s1")
+			south.Circuits[0].RatingAmps = test.southRatingAmps
+			h.putDepots(south)
+			h.divideDistantTotal(test.totalAmps, 100, test.southReportedAmps)
+			assert.Equal(t, test.expectedAmps, h.readTotal().Budgets[0].Amps)
+			h.setOutage(true)
+			h.advanceTime(time.Hour)
+			assert.Equal(t, test.totalAmps-test.expectedAmps, h.settleSouth(100))
+		})
+	}
+}
+
+// A store of v0.5.0 divides in proportion to the reported fallbacks.
+func TestDistantTotalIsUnchangedBeforeVersion6(t *testing.T) {
+	h := newSiteTotalHarness(t)
+	h.downgradeToVersion5()
+	h.divideDistantTotal(90, 100, 0)
+	assert.EqualValues(t, 90, h.readTotal().Budgets[0].Amps)
 }

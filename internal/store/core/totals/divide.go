@@ -43,6 +43,10 @@ type BudgetEntry struct {
 	isJoining bool
 	// isOffline is set if the depot's site is in an outage.
 	isOffline bool
+	// isDistant is set for a scheduled budget that does not follow demand yet.
+	isDistant bool
+	// maxGoalAmps is the most that spare current may raise GoalAmps to.
+	maxGoalAmps int32
 	// isFirstDivision is set while migrate.FirstDivision is replayed.
 	isFirstDivision bool
 }
@@ -59,7 +63,7 @@ func (v *Divider) planBudgetsBy(list []*Total, newEstimate func(*fleet.Depot) *d
 	activeClaims, estimates := map[string]*division.Claim{}, map[string]*depotEstimate{}
 	for _, total := range list {
 		firstLimit, schedule, demandLead := len(plan.limits), total.Rule.GetSchedule(), v.getDemandLead(total)
-		limits := v.newTotalLimits(total)
+		limits, firstEntry := v.newTotalLimits(total), len(plan.Entries)
 		plan.limits = limits.appendLimits(plan.limits)
 		for _, budget := range total.Budgets {
 			depot := estimates[budget.DepotId]
@@ -68,7 +72,7 @@ func (v *Divider) planBudgetsBy(list []*Total, newEstimate func(*fleet.Depot) *d
 				estimates[depot.ID] = depot
 			}
 			depot.estimateBudget(budget)
-			claim := activeClaims[depot.ID]
+			claim, isDistant := activeClaims[depot.ID], false
 			switch {
 			case depot.isOffline:
 				claim, plan.nextMicros = depot.newOfflineClaim(budget), min(plan.nextMicros, depot.nextMicros)
@@ -78,7 +82,8 @@ func (v *Divider) planBudgetsBy(list []*Total, newEstimate func(*fleet.Depot) *d
 				if budget.HeldFromUnixMicros > v.Rules.Clock.UnixMicros-divisionLead.Microseconds() && !v.Fleet.IsReplaying(migrate.SecondDivision) {
 					startMicros = min(startMicros, budget.HeldFromUnixMicros)
 				}
-				claim = depot.newClaim(budget, plan.checkNearStart(v.Rules.Clock.UnixMicros, startMicros-demandLead.Microseconds()))
+				isDistant = !plan.checkNearStart(v.Rules.Clock.UnixMicros, startMicros-demandLead.Microseconds())
+				claim = depot.newClaim(budget, !isDistant)
 			case claim == nil:
 				claim = depot.newClaim(budget, true)
 				activeClaims[depot.ID] = claim
@@ -104,8 +109,12 @@ func (v *Divider) planBudgetsBy(list []*Total, newEstimate func(*fleet.Depot) *d
 				claim.PreviousAmps, hasPreviousAmps[claim] = budget.Amps, true
 			}
 			isJoining := budget.RaisedVersion == 0 && !depot.Loads.HasForeignSlots
-			plan.Entries = append(plan.Entries, BudgetEntry{Total: total, Budget: budget, weights: weights, claim: claim, isJoining: isJoining, isOffline: depot.isOffline, isFirstDivision: isFirstDivision})
+			plan.Entries = append(plan.Entries, BudgetEntry{
+				Total: total, Budget: budget, weights: weights, claim: claim, maxGoalAmps: topology.MaxCircuitAmps,
+				isJoining: isJoining, isOffline: depot.isOffline, isDistant: isDistant, isFirstDivision: isFirstDivision,
+			})
 		}
+		v.reserveSiteParts(plan.limits, plan.Entries[firstEntry:])
 	}
 	spare := append(division.Free(nil), plan.limits...)
 	division.Divide(spare, claims)
@@ -152,7 +161,7 @@ func (e *BudgetEntry) setGoal(spareAmps int32) {
 	if e.Budget.MaxBaseLoadAmps > 0 && e.claim.ShareAmps < e.claim.StageAmps[division.StageFixed] {
 		return
 	}
-	addSpare := func(amps int32) int32 { return min(e.claim.ShareAmps+amps, topology.MaxCircuitAmps) }
+	addSpare := func(amps int32) int32 { return min(e.claim.ShareAmps+amps, max(e.claim.ShareAmps, e.maxGoalAmps), topology.MaxCircuitAmps) }
 	e.GoalAmps = e.Budget.Amps
 	if e.GoalAmps < addSpare(spareAmps/2) || e.GoalAmps > addSpare(spareAmps) {
 		e.GoalAmps = addSpare(spareAmps - spareAmps/4)
