@@ -77,3 +77,47 @@ func TestReadingFreesCurrentForAnotherDepotOfATotal(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "total-reserves-maximum-base-load", "got 0 A", failure)
 }
+
+// The site claims an unreachable load of its whole rating, which nothing else confirms.
+func TestFalseReportOfASiteStopsNoOtherDepot(t *testing.T) {
+	h := newSiteTotalHarness(t)
+	h.divideEqually(newTotal(60))
+	usage := &wire.BudgetUsage{RuleId: "feeder", Version: h.readTotal().Budgets[0].Version, HeldAmps: 100, FixedAmps: 100}
+	h.writeAsSite(&wire.DepotWrite{BudgetReport: &wire.BudgetReport{Demand: &wire.DepotDemand{}, Usages: []*wire.BudgetUsage{usage}}})
+
+	var failure error
+	if amps := h.settleSouth(100); amps != 30 {
+		failure = fmt.Errorf("expected 30 A, got %d A", amps)
+	}
+	knownbug.ExpectFailure(t, "stolen-site-misreports-share", "got 0 A", failure)
+}
+
+func TestOutageCountsTheChargersThatIgnoreTheirLimits(t *testing.T) {
+	h, write := newSiteTotalHarness(t), &wire.DepotWrite{}
+	for index := range uint32(2) {
+		write.Records = append(write.Records, &wire.ChargerRecord{Index: index, IsDelegated: true, Responsive: true, IsOverdrawing: true, LimitCeilingAmps: 32, FallbackCeilingAmps: 32})
+	}
+	h.writeAsSite(write)
+	h.setOutage(true)
+
+	var failure error
+	if amps := h.getStoredNorth().Delegation.Outage.MaxAmps; amps < 64 {
+		failure = fmt.Errorf("expected at least 64 A, got %d A", amps)
+	}
+	knownbug.ExpectFailure(t, "outage-understates-draw", "got 50 A", failure)
+}
+
+// The site still goes by the shorter time, so the store takes its report for no bound.
+func TestLongerSettleTimeAtAnOfflineSiteStopsNoOtherDepot(t *testing.T) {
+	h, edited := newSiteTotalHarness(t), newRatedSiteDepot()
+	h.divideEqually(newTotal(60))
+	h.setOutage(true)
+	edited.Chargers[0].SettleSeconds = 20
+	h.putDepots(edited)
+
+	var failure error
+	if amps := h.settleSouth(100); amps != 30 {
+		failure = fmt.Errorf("expected 30 A, got %d A", amps)
+	}
+	knownbug.ExpectFailure(t, "settle-time-adds-load-to-offline-site", "got 0 A", failure)
+}
