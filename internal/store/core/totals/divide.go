@@ -161,7 +161,9 @@ func (e *BudgetEntry) setGoal(spareAmps int32) {
 	if e.Budget.MaxBaseLoadAmps > 0 && e.claim.ShareAmps < e.claim.StageAmps[division.StageFixed] {
 		return
 	}
-	addSpare := func(amps int32) int32 { return min(e.claim.ShareAmps+amps, max(e.claim.ShareAmps, e.maxGoalAmps), topology.MaxCircuitAmps) }
+	addSpare := func(amps int32) int32 {
+		return min(e.claim.ShareAmps+amps, max(e.claim.ShareAmps, e.maxGoalAmps), topology.MaxCircuitAmps)
+	}
 	e.GoalAmps = e.Budget.Amps
 	if e.GoalAmps < addSpare(spareAmps/2) || e.GoalAmps > addSpare(spareAmps) {
 		e.GoalAmps = addSpare(spareAmps - spareAmps/4)
