@@ -261,3 +261,19 @@ func TestKnownFaultOfACopyThatIsRelayedWhileTheOutboxIsUnreachable(t *testing.T)
 	}
 	knownbug.ExpectFailure(t, "a directly relayed copy is not marked", "has marked 0 messages", failure)
 }
+
+// A gateway of cluster version 5 sends each pending message without checking its payload.
+func TestKnownFaultOfAMalformedMessageThatIsPending(t *testing.T) {
+	w := newWorld(t)
+	w.isDown = true
+	g := w.connect(codec.Version16)
+	g.HandleCall(w.now, codec.Frame{Type: codec.TypeCall, ID: "a", Action: "StopTransaction", Payload: []byte(`{"transactionId":5,`)}, false)
+	w.advance(10 * time.Second)
+	var failure error
+	for _, message := range w.store.ListMessages(pending) {
+		if !codec.IsPayload(message.Payload) {
+			failure = fmt.Errorf("the pending payload %s is not JSON", message.Payload)
+		}
+	}
+	knownbug.ExpectFailure(t, "an earlier gateway can relay a malformed message", "is not JSON", failure)
+}
