@@ -23,7 +23,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 | [Dashboard](#dashboard) | 9 |
 | [Tests and open faults](#tests-and-open-faults) | 6 |
 | [After v0.4.0](#after-v040) | 3 |
-| [After v0.5.0](#after-v050) | 160 |
+| [After v0.5.0](#after-v050) | 168 |
 
 ## OCPP: billing and the CSMS
 
@@ -477,6 +477,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [A dead connection to the identity provider could fail every sign-on](api-sign-on-reuses-dead-connection.md)
 - [A status token read readiness](api-status-token-reads-readiness.md)
 - [The energy report counted a reading's rounded amperes](base-load-watts-from-rounded-amperes.md)
+- [A CSMS that repeats its error for a known message id never got the message](billing-cached-error-blocks-outbox.md)
 - [A billing message reached the CSMS twice under different ids](billing-copy-changes-message-id.md)
 - [Billing facts existed only in the memory of one connection](billing-in-connection-memory.md)
 - [The bridge never read a slow Modbus meter, and warned of every refusal](bridge-slow-meter-and-repeated-warnings.md)
@@ -512,6 +513,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [A removed charger's session stayed running](gateway-removed-charger-session-stays-running.md)
 - [Chargers trust a revoked gateway key until they can learn of it](gateway-revoked-key-stays-trusted.md)
 - [A gateway without the stored passwords called a correct one wrong](gateway-unloaded-passwords-answer-401.md)
+- [An idle site held all of a scheduled total](idle-offline-site-takes-scheduled-total.md)
 - [A restore skipped a corrupt record database silently](leads-restore-skips-corrupt-records-silently.md)
 - [One flipped bit in a segment's header blocked the restore and the archiver](leads-segment-header-bit-blocks-restore.md)
 - [An owner's restart in an outage forgot that a planned charger had connected](leads-site-restart-forgets-planned-charger.md)
@@ -524,15 +526,19 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [Merged labels hid parts of the history without a gap](merged-labels-hide-history.md)
 - [A new total gave out spare current that a slow charger still held](new-total-gives-held-spare-current.md)
 - [Four faults of billing and of OCPP limits that cannot be fixed](ocpp-billing-and-guard-limits.md)
+- [Sessions were moved by an hour after a charger's clock had been corrected offline](ocpp-inherited-zone-misdates-session.md)
 - [An inlet's energy register replaced the outlet's](ocpp-inlet-register-replaces-outlet.md)
 - [A late `Transaction.Begin` doubled a part of the depot's energy](ocpp-late-begin-sample-doubles-energy.md)
 - [The repeated stop of an earlier transaction ended the running session](ocpp-late-stop-ends-next-session.md)
+- [A reconnect split a transaction that kept the charger's own id](ocpp-local-id-splits-session.md)
 - [Sessions of a charger in local time were dated hours early](ocpp-local-time-misdates-session.md)
 - [A stop with the id -1 or a local id was not recorded](ocpp-local-transaction-id-loses-stop.md)
+- [One low sample replaced the start of a session's register](ocpp-low-sample-replaces-start.md)
 - [A session whose stop was lost read `finished`](ocpp-missing-stop-reads-finished.md)
 - [Two stays at an offline charger became one session](ocpp-offline-stays-merge-into-one-session.md)
 - [A sample that overtook the charger's queue doubled energy](ocpp-overtaking-sample-doubles-energy.md)
 - [A start in one element for each phase added two thirds of the lifetime register](ocpp-per-phase-begin-counts-lifetime.md)
+- [A stop with the id -1 ended another connector's session](ocpp-provisional-stop-ends-other-connector.md)
 - [A stop went to the wrong connector if two transactions had one id](ocpp-refused-starts-share-id.md)
 - [Any register value of an OCPP charger counted, for whichever transaction was running](ocpp-register-counts-any-value.md)
 - [A relative `Transaction.Begin` made a session count the meter's lifetime](ocpp-relative-begin-sample-counts-lifetime.md)
@@ -542,6 +548,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [A connector without a vehicle showed power](ocpp-vacant-connector-shows-power.md)
 - [After an outage, the gateway started a transaction for an unauthorized vehicle](offline-departure-resumes-next-vehicle.md)
 - [An offline site filled a new total](offline-site-starves-new-total.md)
+- [An earlier gateway relays a malformed billing message that a later one has stored](old-gateway-relays-malformed-message.md)
 - [One connector's old sample hid the overdraw of another for two minutes](old-sample-hides-overdraw.md)
 - [One OpenADR failure kept other caps from being saved](openadr-one-failure-blocks-caps.md)
 - [OpenADR reports were missing, or reported 0 kWh as measured](openadr-reports-missing-or-wrong.md)
@@ -579,6 +586,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [A takeover counted a running session twice](record-takeover-doubles-energy.md)
 - [A driver whom the CSMS had refused charged on after a reconnect](refusal-lost-at-reconnect.md)
 - [A copy that is relayed while the outbox is unreachable is not marked](relayed-copy-is-not-marked.md)
+- [Renaming a circuit of an offline site stopped the other depots](rename-at-offline-site-stops-others.md)
 - [A rename skipped confirmations](rename-skips-confirmation.md)
 - [A gateway that restarted in an outage of the CSMS chose the wrong OCPP version](restart-in-outage-picks-wrong-version.md)
 - [A restore renewed leases on the word of an outdated witness](restore-relies-on-outdated-witness.md)
