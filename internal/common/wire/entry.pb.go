@@ -521,6 +521,9 @@ type ControllerCommand struct {
 	DefersBalancing bool `protobuf:"varint,7,opt,name=defers_balancing,json=defersBalancing,proto3" json:"defers_balancing,omitempty"`
 	// For ACTION_SET_SHARE. See ControllerEntry.
 	ShareReductionPercent uint32 `protobuf:"varint,8,opt,name=share_reduction_percent,json=shareReductionPercent,proto3" json:"share_reduction_percent,omitempty"`
+	// For ACTION_HAND_OVER, from version 6 on. If not empty, only these depots move, in this order, and only to these controllers.
+	DepotIds       []string `protobuf:"bytes,9,rep,name=depot_ids,json=depotIds,proto3" json:"depot_ids,omitempty"`
+	SuccessorNames []string `protobuf:"bytes,10,rep,name=successor_names,json=successorNames,proto3" json:"successor_names,omitempty"`
 	// For ACTION_REGISTER of a site node.
 	Site          *Site `protobuf:"bytes,40,opt,name=site,proto3" json:"site,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -611,6 +614,20 @@ func (x *ControllerCommand) GetShareReductionPercent() uint32 {
 		return x.ShareReductionPercent
 	}
 	return 0
+}
+
+func (x *ControllerCommand) GetDepotIds() []string {
+	if x != nil {
+		return x.DepotIds
+	}
+	return nil
+}
+
+func (x *ControllerCommand) GetSuccessorNames() []string {
+	if x != nil {
+		return x.SuccessorNames
+	}
+	return nil
 }
 
 func (x *ControllerCommand) GetSite() *Site {
@@ -855,7 +872,7 @@ const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\bkey_hash\x18\x05 \x01(\fR\akeyHash\x12\x1b\n" +
 	"\tbody_hash\x18\x06 \x01(\x06R\bbodyHash\x123\n" +
 	"\arefusal\x18\a \x01(\v2\x19.ampgrant.wire.v1.RefusalR\arefusal\x120\n" +
-	"\x14released_body_hashes\x18\b \x03(\x06R\x12releasedBodyHashes\"\xbe\x04\n" +
+	"\x14released_body_hashes\x18\b \x03(\x06R\x12releasedBodyHashes\"\x84\x05\n" +
 	"\x11ControllerCommand\x12B\n" +
 	"\x06action\x18\x01 \x01(\x0e2*.ampgrant.wire.v1.ControllerCommand.ActionR\x06action\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -865,7 +882,10 @@ const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\vis_draining\x18\x06 \x01(\bR\n" +
 	"isDraining\x12)\n" +
 	"\x10defers_balancing\x18\a \x01(\bR\x0fdefersBalancing\x126\n" +
-	"\x17share_reduction_percent\x18\b \x01(\rR\x15shareReductionPercent\x12*\n" +
+	"\x17share_reduction_percent\x18\b \x01(\rR\x15shareReductionPercent\x12\x1b\n" +
+	"\tdepot_ids\x18\t \x03(\tR\bdepotIds\x12'\n" +
+	"\x0fsuccessor_names\x18\n" +
+	" \x03(\tR\x0esuccessorNames\x12*\n" +
 	"\x04site\x18( \x01(\v2\x16.ampgrant.wire.v1.SiteR\x04site\"\xad\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x13\n" +

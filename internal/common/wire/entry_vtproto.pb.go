@@ -203,6 +203,16 @@ func (m *ControllerCommand) CloneVT() *ControllerCommand {
 	r.DefersBalancing = m.DefersBalancing
 	r.ShareReductionPercent = m.ShareReductionPercent
 	r.Site = m.Site.CloneVT()
+	if rhs := m.DepotIds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DepotIds = tmpContainer
+	}
+	if rhs := m.SuccessorNames; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SuccessorNames = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -635,6 +645,24 @@ func (this *ControllerCommand) EqualVT(that *ControllerCommand) bool {
 	}
 	if this.ShareReductionPercent != that.ShareReductionPercent {
 		return false
+	}
+	if len(this.DepotIds) != len(that.DepotIds) {
+		return false
+	}
+	for i, vx := range this.DepotIds {
+		vy := that.DepotIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.SuccessorNames) != len(that.SuccessorNames) {
+		return false
+	}
+	for i, vx := range this.SuccessorNames {
+		vy := that.SuccessorNames[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if !this.Site.EqualVT(that.Site) {
 		return false
@@ -1238,6 +1266,24 @@ func (m *ControllerCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if len(m.SuccessorNames) > 0 {
+		for iNdEx := len(m.SuccessorNames) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.SuccessorNames[iNdEx])
+			copy(dAtA[i:], m.SuccessorNames[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SuccessorNames[iNdEx])))
+			i--
+			dAtA[i] = 0x52
+		}
+	}
+	if len(m.DepotIds) > 0 {
+		for iNdEx := len(m.DepotIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DepotIds[iNdEx])
+			copy(dAtA[i:], m.DepotIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DepotIds[iNdEx])))
+			i--
+			dAtA[i] = 0x4a
+		}
+	}
 	if m.ShareReductionPercent != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShareReductionPercent))
 		i--
@@ -1679,6 +1725,18 @@ func (m *ControllerCommand) SizeVT() (n int) {
 	}
 	if m.ShareReductionPercent != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShareReductionPercent))
+	}
+	if len(m.DepotIds) > 0 {
+		for _, s := range m.DepotIds {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.SuccessorNames) > 0 {
+		for _, s := range m.SuccessorNames {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.Site != nil {
 		l = m.Site.SizeVT()
@@ -3177,6 +3235,70 @@ func (m *ControllerCommand) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DepotIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DepotIds = append(m.DepotIds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuccessorNames", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SuccessorNames = append(m.SuccessorNames, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Site", wireType)
