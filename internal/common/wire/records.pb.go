@@ -1196,8 +1196,10 @@ type RecordMemberStatus struct {
 	// Why the member counts toward no quorum or knows no leader, or empty.
 	UnavailableReason string `protobuf:"bytes,3,opt,name=unavailable_reason,json=unavailableReason,proto3" json:"unavailable_reason,omitempty"`
 	DiskBytes         uint64 `protobuf:"varint,4,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// As in Member, for the record group.
+	LagMicros     int64 `protobuf:"varint,5,opt,name=lag_micros,json=lagMicros,proto3" json:"lag_micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecordMemberStatus) Reset() {
@@ -1254,6 +1256,13 @@ func (x *RecordMemberStatus) GetUnavailableReason() string {
 func (x *RecordMemberStatus) GetDiskBytes() uint64 {
 	if x != nil {
 		return x.DiskBytes
+	}
+	return 0
+}
+
+func (x *RecordMemberStatus) GetLagMicros() int64 {
+	if x != nil {
+		return x.LagMicros
 	}
 	return 0
 }
@@ -1466,14 +1475,16 @@ const file_ampgrant_wire_v1_records_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\v2 .ampgrant.wire.v1.RecordPositionR\x05start\x12:\n" +
 	"\arecords\x18\x02 \x03(\v2 .ampgrant.wire.v1.RecordMutationR\arecords\x12\x18\n" +
 	"\aentries\x18\x03 \x03(\fR\aentries\x122\n" +
-	"\x03end\x18\x04 \x01(\v2 .ampgrant.wire.v1.RecordPositionR\x03end\"\x99\x01\n" +
+	"\x03end\x18\x04 \x01(\v2 .ampgrant.wire.v1.RecordPositionR\x03end\"\xb8\x01\n" +
 	"\x12RecordMemberStatus\x12\x1f\n" +
 	"\vleader_term\x18\x01 \x01(\x04R\n" +
 	"leaderTerm\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12-\n" +
 	"\x12unavailable_reason\x18\x03 \x01(\tR\x11unavailableReason\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\x04 \x01(\x04R\tdiskBytes\"y\n" +
+	"disk_bytes\x18\x04 \x01(\x04R\tdiskBytes\x12\x1d\n" +
+	"\n" +
+	"lag_micros\x18\x05 \x01(\x03R\tlagMicros\"y\n" +
 	"\vRecordGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
 	"\x0eis_established\x18\x02 \x01(\bR\risEstablished\x123\n" +

@@ -487,6 +487,7 @@ func (m *RecordMemberStatus) CloneVT() *RecordMemberStatus {
 	r.State = m.State
 	r.UnavailableReason = m.UnavailableReason
 	r.DiskBytes = m.DiskBytes
+	r.LagMicros = m.LagMicros
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1246,6 +1247,9 @@ func (this *RecordMemberStatus) EqualVT(that *RecordMemberStatus) bool {
 		return false
 	}
 	if this.DiskBytes != that.DiskBytes {
+		return false
+	}
+	if this.LagMicros != that.LagMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2352,6 +2356,11 @@ func (m *RecordMemberStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LagMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagMicros))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.DiskBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskBytes))
 		i--
@@ -2924,6 +2933,9 @@ func (m *RecordMemberStatus) SizeVT() (n int) {
 	}
 	if m.DiskBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskBytes))
+	}
+	if m.LagMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LagMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5362,6 +5374,25 @@ func (m *RecordMemberStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DiskBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LagMicros", wireType)
+			}
+			m.LagMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LagMicros |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

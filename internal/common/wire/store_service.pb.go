@@ -673,6 +673,10 @@ type Member struct {
 	// The last entry of the member's log at its last report, or 0.
 	LastTerm  uint64 `protobuf:"varint,10,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastIndex uint64 `protobuf:"varint,11,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// The age of the oldest entry that another member has applied and this one has not. It is 0 if the member is unreachable.
+	LagMicros int64 `protobuf:"varint,12,opt,name=lag_micros,json=lagMicros,proto3" json:"lag_micros,omitempty"`
+	// The leader admits routine writes only as fast as this member takes them.
+	LimitsWrites bool `protobuf:"varint,13,opt,name=limits_writes,json=limitsWrites,proto3" json:"limits_writes,omitempty"`
 	// Filled in by the client. Absent if the member is unreachable.
 	Records       *RecordMemberStatus `protobuf:"bytes,90,opt,name=records,proto3" json:"records,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -784,6 +788,20 @@ func (x *Member) GetLastIndex() uint64 {
 		return x.LastIndex
 	}
 	return 0
+}
+
+func (x *Member) GetLagMicros() int64 {
+	if x != nil {
+		return x.LagMicros
+	}
+	return 0
+}
+
+func (x *Member) GetLimitsWrites() bool {
+	if x != nil {
+		return x.LimitsWrites
+	}
+	return false
 }
 
 func (x *Member) GetRecords() *RecordMemberStatus {
@@ -1677,7 +1695,7 @@ const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	"\x06caller\x18\x01 \x01(\v2\x18.ampgrant.wire.v1.CallerR\x06caller\"B\n" +
 	"\x17FinalizeUpgradeResponse\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\"\x17\n" +
-	"\x15LocalDirectoryRequest\"\xfe\x02\n" +
+	"\x15LocalDirectoryRequest\"\xc2\x03\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -1692,7 +1710,10 @@ const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	"\tlast_term\x18\n" +
 	" \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\v \x01(\x04R\tlastIndex\x12>\n" +
+	"last_index\x18\v \x01(\x04R\tlastIndex\x12\x1d\n" +
+	"\n" +
+	"lag_micros\x18\f \x01(\x03R\tlagMicros\x12#\n" +
+	"\rlimits_writes\x18\r \x01(\bR\flimitsWrites\x12>\n" +
 	"\arecords\x18Z \x01(\v2$.ampgrant.wire.v1.RecordMemberStatusR\arecords\"M\n" +
 	"\x15WatchDirectoryRequest\x124\n" +
 	"\x16accepts_changed_depots\x18\x01 \x01(\bR\x14acceptsChangedDepots\"\x92\x02\n" +

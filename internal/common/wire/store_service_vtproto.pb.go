@@ -258,6 +258,8 @@ func (m *Member) CloneVT() *Member {
 	r.Version = m.Version
 	r.LastTerm = m.LastTerm
 	r.LastIndex = m.LastIndex
+	r.LagMicros = m.LagMicros
+	r.LimitsWrites = m.LimitsWrites
 	r.Records = m.Records.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -932,6 +934,12 @@ func (this *Member) EqualVT(that *Member) bool {
 		return false
 	}
 	if this.LastIndex != that.LastIndex {
+		return false
+	}
+	if this.LagMicros != that.LagMicros {
+		return false
+	}
+	if this.LimitsWrites != that.LimitsWrites {
 		return false
 	}
 	if !this.Records.EqualVT(that.Records) {
@@ -1990,6 +1998,21 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xd2
+	}
+	if m.LimitsWrites {
+		i--
+		if m.LimitsWrites {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.LagMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagMicros))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.LastIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastIndex))
@@ -3119,6 +3142,12 @@ func (m *Member) SizeVT() (n int) {
 	}
 	if m.LastIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastIndex))
+	}
+	if m.LagMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LagMicros))
+	}
+	if m.LimitsWrites {
+		n += 2
 	}
 	if m.Records != nil {
 		l = m.Records.SizeVT()
@@ -5038,6 +5067,45 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LagMicros", wireType)
+			}
+			m.LagMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LagMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LimitsWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LimitsWrites = bool(v != 0)
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Records", wireType)

@@ -564,8 +564,14 @@ type PeerStatus struct {
 	IsDiskFull bool `protobuf:"varint,41,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	// The node's replica of the other Raft group is not ready.
 	LacksOtherReplica bool `protobuf:"varint,42,opt,name=lacks_other_replica,json=lacksOtherReplica,proto3" json:"lacks_other_replica,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The last entry that the state machine has applied. Cluster version 5 sends none.
+	AppliedIndex *uint64 `protobuf:"varint,43,opt,name=applied_index,json=appliedIndex,proto3,oneof" json:"applied_index,omitempty"`
+	// A part of a snapshot has arrived lately, so no other transfer to the node should start.
+	IsReceivingSnapshot bool `protobuf:"varint,44,opt,name=is_receiving_snapshot,json=isReceivingSnapshot,proto3" json:"is_receiving_snapshot,omitempty"`
+	// The highest recent share of the CPU time that the node has needed and not got. Unset while that is unknown.
+	CpuLossPercent *uint32 `protobuf:"varint,45,opt,name=cpu_loss_percent,json=cpuLossPercent,proto3,oneof" json:"cpu_loss_percent,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PeerStatus) Reset() {
@@ -771,6 +777,27 @@ func (x *PeerStatus) GetLacksOtherReplica() bool {
 		return x.LacksOtherReplica
 	}
 	return false
+}
+
+func (x *PeerStatus) GetAppliedIndex() uint64 {
+	if x != nil && x.AppliedIndex != nil {
+		return *x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *PeerStatus) GetIsReceivingSnapshot() bool {
+	if x != nil {
+		return x.IsReceivingSnapshot
+	}
+	return false
+}
+
+func (x *PeerStatus) GetCpuLossPercent() uint32 {
+	if x != nil && x.CpuLossPercent != nil {
+		return *x.CpuLossPercent
+	}
+	return 0
 }
 
 // EffectHash covers the effects of the entries after the proposal of a StateChecksum.
@@ -1166,7 +1193,7 @@ const file_ampgrant_replica_v1_replica_proto_rawDesc = "" +
 	"\x04vote\x18\x06 \x01(\x04R\x04vote\x120\n" +
 	"\x04last\x18\a \x01(\v2\x1c.ampgrant.replica.v1.EntryIDR\x04last\x12>\n" +
 	"\vreplacement\x18\b \x01(\v2\x1c.ampgrant.replica.v1.EntryIDR\vreplacement\x12:\n" +
-	"\x06steady\x18\t \x01(\v2\".ampgrant.replica.v1.SteadyReadingR\x06steady\"\xdf\t\n" +
+	"\x06steady\x18\t \x01(\v2\".ampgrant.replica.v1.SteadyReadingR\x06steady\"\x93\v\n" +
 	"\n" +
 	"PeerStatus\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12;\n" +
@@ -1201,7 +1228,10 @@ const file_ampgrant_replica_v1_replica_proto_rawDesc = "" +
 	"\rstall_percent\x18( \x01(\rR\fstallPercent\x12 \n" +
 	"\fis_disk_full\x18) \x01(\bR\n" +
 	"isDiskFull\x12.\n" +
-	"\x13lacks_other_replica\x18* \x01(\bR\x11lacksOtherReplica\"\x95\x01\n" +
+	"\x13lacks_other_replica\x18* \x01(\bR\x11lacksOtherReplica\x12(\n" +
+	"\rapplied_index\x18+ \x01(\x04H\x00R\fappliedIndex\x88\x01\x01\x122\n" +
+	"\x15is_receiving_snapshot\x18, \x01(\bR\x13isReceivingSnapshot\x12-\n" +
+	"\x10cpu_loss_percent\x18- \x01(\rH\x01R\x0ecpuLossPercent\x88\x01\x01\"\x95\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10STATE_RECOVERING\x10\x01\x12\x11\n" +
@@ -1209,7 +1239,9 @@ const file_ampgrant_replica_v1_replica_proto_rawDesc = "" +
 	"\x0eSTATE_FOLLOWER\x10\x03\x12\x13\n" +
 	"\x0fSTATE_CANDIDATE\x10\x04\x12\x10\n" +
 	"\fSTATE_LEADER\x10\x05\x12\x11\n" +
-	"\rSTATE_REMOVED\x10\x06J\x04\b\x14\x10\x15\"d\n" +
+	"\rSTATE_REMOVED\x10\x06B\x10\n" +
+	"\x0e_applied_indexB\x13\n" +
+	"\x11_cpu_loss_percentJ\x04\b\x14\x10\x15\"d\n" +
 	"\n" +
 	"EffectHash\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\x04R\n" +
@@ -1299,6 +1331,7 @@ func file_ampgrant_replica_v1_replica_proto_init() {
 		return
 	}
 	file_ampgrant_replica_v1_replica_proto_msgTypes[3].OneofWrappers = []any{}
+	file_ampgrant_replica_v1_replica_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

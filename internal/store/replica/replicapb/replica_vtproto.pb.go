@@ -178,6 +178,7 @@ func (m *PeerStatus) CloneVT() *PeerStatus {
 	r.StallPercent = m.StallPercent
 	r.IsDiskFull = m.IsDiskFull
 	r.LacksOtherReplica = m.LacksOtherReplica
+	r.IsReceivingSnapshot = m.IsReceivingSnapshot
 	if rhs := m.Configurations; rhs != nil {
 		tmpContainer := make([]*Configuration, len(rhs))
 		for k, v := range rhs {
@@ -189,6 +190,14 @@ func (m *PeerStatus) CloneVT() *PeerStatus {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.StableClientCounts = tmpContainer
+	}
+	if rhs := m.AppliedIndex; rhs != nil {
+		tmpVal := *rhs
+		r.AppliedIndex = &tmpVal
+	}
+	if rhs := m.CpuLossPercent; rhs != nil {
+		tmpVal := *rhs
+		r.CpuLossPercent = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -613,6 +622,15 @@ func (this *PeerStatus) EqualVT(that *PeerStatus) bool {
 		return false
 	}
 	if this.LacksOtherReplica != that.LacksOtherReplica {
+		return false
+	}
+	if p, q := this.AppliedIndex, that.AppliedIndex; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.IsReceivingSnapshot != that.IsReceivingSnapshot {
+		return false
+	}
+	if p, q := this.CpuLossPercent, that.CpuLossPercent; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1177,6 +1195,32 @@ func (m *PeerStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CpuLossPercent != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.CpuLossPercent))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.IsReceivingSnapshot {
+		i--
+		if m.IsReceivingSnapshot {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.AppliedIndex != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AppliedIndex))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.LacksOtherReplica {
 		i--
@@ -1939,6 +1983,15 @@ func (m *PeerStatus) SizeVT() (n int) {
 	}
 	if m.LacksOtherReplica {
 		n += 3
+	}
+	if m.AppliedIndex != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.AppliedIndex))
+	}
+	if m.IsReceivingSnapshot {
+		n += 3
+	}
+	if m.CpuLossPercent != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.CpuLossPercent))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3662,6 +3715,66 @@ func (m *PeerStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksOtherReplica = bool(v != 0)
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedIndex", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AppliedIndex = &v
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReceivingSnapshot", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReceivingSnapshot = bool(v != 0)
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CpuLossPercent", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CpuLossPercent = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
