@@ -32,6 +32,7 @@ const (
 	// As KIND_INTERVALS, but the page has only peak_watts.
 	EnergyQuery_KIND_PEAK     EnergyQuery_Kind = 2
 	EnergyQuery_KIND_SESSIONS EnergyQuery_Kind = 3
+	EnergyQuery_KIND_DEPOTS   EnergyQuery_Kind = 4
 )
 
 // Enum value maps for EnergyQuery_Kind.
@@ -41,12 +42,14 @@ var (
 		1: "KIND_INTERVALS",
 		2: "KIND_PEAK",
 		3: "KIND_SESSIONS",
+		4: "KIND_DEPOTS",
 	}
 	EnergyQuery_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
 		"KIND_INTERVALS":   1,
 		"KIND_PEAK":        2,
 		"KIND_SESSIONS":    3,
+		"KIND_DEPOTS":      4,
 	}
 )
 
@@ -255,10 +258,12 @@ func (x *DepotContext) GetLabels() map[string]string {
 }
 
 type EnergyPrice struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Start         int64                  `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
-	End           int64                  `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
-	PricePerKwh   float64                `protobuf:"fixed64,3,opt,name=price_per_kwh,json=pricePerKwh,proto3" json:"price_per_kwh,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Start       int64                  `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	End         int64                  `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	PricePerKwh float64                `protobuf:"fixed64,3,opt,name=price_per_kwh,json=pricePerKwh,proto3" json:"price_per_kwh,omitempty"`
+	// Empty if it is the report's.
+	Currency      string `protobuf:"bytes,4,opt,name=currency,proto3" json:"currency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,6 +317,13 @@ func (x *EnergyPrice) GetPricePerKwh() float64 {
 		return x.PricePerKwh
 	}
 	return 0
+}
+
+func (x *EnergyPrice) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
 }
 
 type BaseLoadSum struct {
@@ -1474,11 +1486,13 @@ type EnergyQuery struct {
 	// The limits of the caller's token, which the api has checked.
 	TokenDepotIds []string          `protobuf:"bytes,2,rep,name=token_depot_ids,json=tokenDepotIds,proto3" json:"token_depot_ids,omitempty"`
 	TokenLabels   map[string]string `protobuf:"bytes,3,rep,name=token_labels,json=tokenLabels,proto3" json:"token_labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// Only KIND_SESSIONS may omit it.
+	// KIND_SESSIONS may omit it, and KIND_DEPOTS ignores it.
 	DepotId string `protobuf:"bytes,4,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
 	// Selects what starts from this time and before until.
 	From  int64 `protobuf:"varint,5,opt,name=from,proto3" json:"from,omitempty"`
 	Until int64 `protobuf:"varint,6,opt,name=until,proto3" json:"until,omitempty"`
+	// KIND_DEPOTS selects the times at which a depot had all of these.
+	Labels map[string]string `protobuf:"bytes,12,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The remaining fields are for KIND_SESSIONS.
 	ChargerId   string `protobuf:"bytes,7,opt,name=charger_id,json=chargerId,proto3" json:"charger_id,omitempty"`
 	VehicleId   string `protobuf:"bytes,8,opt,name=vehicle_id,json=vehicleId,proto3" json:"vehicle_id,omitempty"`
@@ -1562,6 +1576,13 @@ func (x *EnergyQuery) GetUntil() int64 {
 	return 0
 }
 
+func (x *EnergyQuery) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
 func (x *EnergyQuery) GetChargerId() string {
 	if x != nil {
 		return x.ChargerId
@@ -1607,7 +1628,9 @@ type EnergyPage struct {
 	// What started before this time has been deleted. It is 0 if nothing has.
 	RetainedFrom int64 `protobuf:"varint,5,opt,name=retained_from,json=retainedFrom,proto3" json:"retained_from,omitempty"`
 	// That of the latest context of depot_id that the caller may access, or empty if there is none.
-	TimeZone      string `protobuf:"bytes,6,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
+	TimeZone string `protobuf:"bytes,6,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
+	// In id order.
+	Depots        []*RecordedDepot `protobuf:"bytes,7,rep,name=depots,proto3" json:"depots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1684,6 +1707,128 @@ func (x *EnergyPage) GetTimeZone() string {
 	return ""
 }
 
+func (x *EnergyPage) GetDepots() []*RecordedDepot {
+	if x != nil {
+		return x.Depots
+	}
+	return nil
+}
+
+// RecordedDepot is a depot that a query of KIND_DEPOTS selects.
+type RecordedDepot struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// In time order, and in whole intervals.
+	Periods []*RecordedPeriod `protobuf:"bytes,2,rep,name=periods,proto3" json:"periods,omitempty"`
+	// The end of its last interval in the query's period, or 0.
+	ReportedUntil int64 `protobuf:"varint,3,opt,name=reported_until,json=reportedUntil,proto3" json:"reported_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordedDepot) Reset() {
+	*x = RecordedDepot{}
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordedDepot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordedDepot) ProtoMessage() {}
+
+func (x *RecordedDepot) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordedDepot.ProtoReflect.Descriptor instead.
+func (*RecordedDepot) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *RecordedDepot) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *RecordedDepot) GetPeriods() []*RecordedPeriod {
+	if x != nil {
+		return x.Periods
+	}
+	return nil
+}
+
+func (x *RecordedDepot) GetReportedUntil() int64 {
+	if x != nil {
+		return x.ReportedUntil
+	}
+	return 0
+}
+
+type RecordedPeriod struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Until         int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordedPeriod) Reset() {
+	*x = RecordedPeriod{}
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordedPeriod) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordedPeriod) ProtoMessage() {}
+
+func (x *RecordedPeriod) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_energy_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordedPeriod.ProtoReflect.Descriptor instead.
+func (*RecordedPeriod) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_energy_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *RecordedPeriod) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *RecordedPeriod) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
 var File_ampgrant_wire_v1_energy_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_energy_proto_rawDesc = "" +
@@ -1710,11 +1855,12 @@ const file_ampgrant_wire_v1_energy_proto_rawDesc = "" +
 	"\x06labels\x18\x02 \x03(\v2*.ampgrant.wire.v1.DepotContext.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"Y\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"u\n" +
 	"\vEnergyPrice\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\"\n" +
-	"\rprice_per_kwh\x18\x03 \x01(\x01R\vpricePerKwh\"\x82\x01\n" +
+	"\rprice_per_kwh\x18\x03 \x01(\x01R\vpricePerKwh\x12\x1a\n" +
+	"\bcurrency\x18\x04 \x01(\tR\bcurrency\"\x82\x01\n" +
 	"\vBaseLoadSum\x12%\n" +
 	"\x0einterval_start\x18\x01 \x01(\x03R\rintervalStart\x12!\n" +
 	"\fwatt_seconds\x18\x02 \x01(\x03R\vwattSeconds\x12)\n" +
@@ -1818,14 +1964,15 @@ const file_ampgrant_wire_v1_energy_proto_rawDesc = "" +
 	"\tfirst_day\x18\x01 \x01(\rR\bfirstDay\x12\x12\n" +
 	"\x04days\x18\x02 \x03(\rR\x04days\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x03(\x03R\tsizeBytes\"\xa6\x04\n" +
+	"size_bytes\x18\x03 \x03(\x03R\tsizeBytes\"\xb5\x05\n" +
 	"\vEnergyQuery\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".ampgrant.wire.v1.EnergyQuery.KindR\x04kind\x12&\n" +
 	"\x0ftoken_depot_ids\x18\x02 \x03(\tR\rtokenDepotIds\x12Q\n" +
 	"\ftoken_labels\x18\x03 \x03(\v2..ampgrant.wire.v1.EnergyQuery.TokenLabelsEntryR\vtokenLabels\x12\x19\n" +
 	"\bdepot_id\x18\x04 \x01(\tR\adepotId\x12\x12\n" +
 	"\x04from\x18\x05 \x01(\x03R\x04from\x12\x14\n" +
-	"\x05until\x18\x06 \x01(\x03R\x05until\x12\x1d\n" +
+	"\x05until\x18\x06 \x01(\x03R\x05until\x12A\n" +
+	"\x06labels\x18\f \x03(\v2).ampgrant.wire.v1.EnergyQuery.LabelsEntryR\x06labels\x12\x1d\n" +
 	"\n" +
 	"charger_id\x18\a \x01(\tR\tchargerId\x12\x1d\n" +
 	"\n" +
@@ -1836,12 +1983,16 @@ const file_ampgrant_wire_v1_energy_proto_rawDesc = "" +
 	"\x05limit\x18\v \x01(\rR\x05limit\x1a>\n" +
 	"\x10TokenLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"R\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"c\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eKIND_INTERVALS\x10\x01\x12\r\n" +
 	"\tKIND_PEAK\x10\x02\x12\x11\n" +
-	"\rKIND_SESSIONS\x10\x03\"\x8b\x02\n" +
+	"\rKIND_SESSIONS\x10\x03\x12\x0f\n" +
+	"\vKIND_DEPOTS\x10\x04\"\xc4\x02\n" +
 	"\n" +
 	"EnergyPage\x12>\n" +
 	"\tintervals\x18\x01 \x03(\v2 .ampgrant.wire.v1.EnergyIntervalR\tintervals\x12\x1d\n" +
@@ -1851,7 +2002,15 @@ const file_ampgrant_wire_v1_energy_proto_rawDesc = "" +
 	"\n" +
 	"next_after\x18\x04 \x01(\fR\tnextAfter\x12#\n" +
 	"\rretained_from\x18\x05 \x01(\x03R\fretainedFrom\x12\x1b\n" +
-	"\ttime_zone\x18\x06 \x01(\tR\btimeZoneB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
+	"\ttime_zone\x18\x06 \x01(\tR\btimeZone\x127\n" +
+	"\x06depots\x18\a \x03(\v2\x1f.ampgrant.wire.v1.RecordedDepotR\x06depots\"\x82\x01\n" +
+	"\rRecordedDepot\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12:\n" +
+	"\aperiods\x18\x02 \x03(\v2 .ampgrant.wire.v1.RecordedPeriodR\aperiods\x12%\n" +
+	"\x0ereported_until\x18\x03 \x01(\x03R\rreportedUntil\":\n" +
+	"\x0eRecordedPeriod\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05untilB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
 
 var (
 	file_ampgrant_wire_v1_energy_proto_rawDescOnce sync.Once
@@ -1866,7 +2025,7 @@ func file_ampgrant_wire_v1_energy_proto_rawDescGZIP() []byte {
 }
 
 var file_ampgrant_wire_v1_energy_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ampgrant_wire_v1_energy_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_ampgrant_wire_v1_energy_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_ampgrant_wire_v1_energy_proto_goTypes = []any{
 	(EnergyQuery_Kind)(0),      // 0: ampgrant.wire.v1.EnergyQuery.Kind
 	(*EnergyReport)(nil),       // 1: ampgrant.wire.v1.EnergyReport
@@ -1889,8 +2048,11 @@ var file_ampgrant_wire_v1_energy_proto_goTypes = []any{
 	(*EnergyUsage)(nil),        // 18: ampgrant.wire.v1.EnergyUsage
 	(*EnergyQuery)(nil),        // 19: ampgrant.wire.v1.EnergyQuery
 	(*EnergyPage)(nil),         // 20: ampgrant.wire.v1.EnergyPage
-	nil,                        // 21: ampgrant.wire.v1.DepotContext.LabelsEntry
-	nil,                        // 22: ampgrant.wire.v1.EnergyQuery.TokenLabelsEntry
+	(*RecordedDepot)(nil),      // 21: ampgrant.wire.v1.RecordedDepot
+	(*RecordedPeriod)(nil),     // 22: ampgrant.wire.v1.RecordedPeriod
+	nil,                        // 23: ampgrant.wire.v1.DepotContext.LabelsEntry
+	nil,                        // 24: ampgrant.wire.v1.EnergyQuery.TokenLabelsEntry
+	nil,                        // 25: ampgrant.wire.v1.EnergyQuery.LabelsEntry
 }
 var file_ampgrant_wire_v1_energy_proto_depIdxs = []int32{
 	2,  // 0: ampgrant.wire.v1.EnergyReport.context:type_name -> ampgrant.wire.v1.DepotContext
@@ -1898,7 +2060,7 @@ var file_ampgrant_wire_v1_energy_proto_depIdxs = []int32{
 	4,  // 2: ampgrant.wire.v1.EnergyReport.base_loads:type_name -> ampgrant.wire.v1.BaseLoadSum
 	3,  // 3: ampgrant.wire.v1.EnergyReport.prices:type_name -> ampgrant.wire.v1.EnergyPrice
 	5,  // 4: ampgrant.wire.v1.EnergyReport.moved_connectors:type_name -> ampgrant.wire.v1.ConnectorReadings
-	21, // 5: ampgrant.wire.v1.DepotContext.labels:type_name -> ampgrant.wire.v1.DepotContext.LabelsEntry
+	23, // 5: ampgrant.wire.v1.DepotContext.labels:type_name -> ampgrant.wire.v1.DepotContext.LabelsEntry
 	6,  // 6: ampgrant.wire.v1.ConnectorReadings.readings:type_name -> ampgrant.wire.v1.SessionReading
 	7,  // 7: ampgrant.wire.v1.ConnectorReadings.idle_readings:type_name -> ampgrant.wire.v1.IdleReading
 	8,  // 8: ampgrant.wire.v1.ChargingSession.amount:type_name -> ampgrant.wire.v1.EnergyAmount
@@ -1913,14 +2075,17 @@ var file_ampgrant_wire_v1_energy_proto_depIdxs = []int32{
 	6,  // 17: ampgrant.wire.v1.ConnectorHandover.former_reading:type_name -> ampgrant.wire.v1.SessionReading
 	13, // 18: ampgrant.wire.v1.ConnectorHandover.former_session:type_name -> ampgrant.wire.v1.SessionAccount
 	0,  // 19: ampgrant.wire.v1.EnergyQuery.kind:type_name -> ampgrant.wire.v1.EnergyQuery.Kind
-	22, // 20: ampgrant.wire.v1.EnergyQuery.token_labels:type_name -> ampgrant.wire.v1.EnergyQuery.TokenLabelsEntry
-	10, // 21: ampgrant.wire.v1.EnergyPage.intervals:type_name -> ampgrant.wire.v1.EnergyInterval
-	9,  // 22: ampgrant.wire.v1.EnergyPage.sessions:type_name -> ampgrant.wire.v1.ChargingSession
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	24, // 20: ampgrant.wire.v1.EnergyQuery.token_labels:type_name -> ampgrant.wire.v1.EnergyQuery.TokenLabelsEntry
+	25, // 21: ampgrant.wire.v1.EnergyQuery.labels:type_name -> ampgrant.wire.v1.EnergyQuery.LabelsEntry
+	10, // 22: ampgrant.wire.v1.EnergyPage.intervals:type_name -> ampgrant.wire.v1.EnergyInterval
+	9,  // 23: ampgrant.wire.v1.EnergyPage.sessions:type_name -> ampgrant.wire.v1.ChargingSession
+	21, // 24: ampgrant.wire.v1.EnergyPage.depots:type_name -> ampgrant.wire.v1.RecordedDepot
+	22, // 25: ampgrant.wire.v1.RecordedDepot.periods:type_name -> ampgrant.wire.v1.RecordedPeriod
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_energy_proto_init() }
@@ -1935,7 +2100,7 @@ func file_ampgrant_wire_v1_energy_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_energy_proto_rawDesc), len(file_ampgrant_wire_v1_energy_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -116,8 +116,12 @@ type DepotEvent struct {
 	ExcessAmps          int32  `protobuf:"varint,13,opt,name=excess_amps,json=excessAmps,proto3" json:"excess_amps,omitempty"`
 	// With departure_id: the charger of its vehicle, if that is known.
 	PluggedChargerId string `protobuf:"bytes,20,opt,name=plugged_charger_id,json=pluggedChargerId,proto3" json:"plugged_charger_id,omitempty"`
+	// With KIND_ENFORCEMENT: that of the rule.
+	Tier string `protobuf:"bytes,23,opt,name=tier,proto3" json:"tier,omitempty"`
 	// In a report only, beside kind: the owner has reported every subject of that kind that is not in its normal state.
 	CompletesKind bool `protobuf:"varint,14,opt,name=completes_kind,json=completesKind,proto3" json:"completes_kind,omitempty"`
+	// In a site's report only. The store sets it if the charger is now in another depot.
+	HasMoved bool `protobuf:"varint,24,opt,name=has_moved,json=hasMoved,proto3" json:"has_moved,omitempty"`
 	// The store sets the rest.
 	Number        uint64            `protobuf:"varint,15,opt,name=number,proto3" json:"number,omitempty"`
 	DepotId       string            `protobuf:"bytes,16,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
@@ -261,9 +265,23 @@ func (x *DepotEvent) GetPluggedChargerId() string {
 	return ""
 }
 
+func (x *DepotEvent) GetTier() string {
+	if x != nil {
+		return x.Tier
+	}
+	return ""
+}
+
 func (x *DepotEvent) GetCompletesKind() bool {
 	if x != nil {
 		return x.CompletesKind
+	}
+	return false
+}
+
+func (x *DepotEvent) GetHasMoved() bool {
+	if x != nil {
+		return x.HasMoved
 	}
 	return false
 }
@@ -587,7 +605,61 @@ func (x *EventReport) GetFollowsOutage() bool {
 	return false
 }
 
-// EventLog describes the events with numbers above deleted_count, up to and including count.
+// ChargerLocation is the latest depot that has reported a state of a charger that is not normal.
+type ChargerLocation struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	DepotId string                 `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
+	// That of the first such state.
+	UnixMicros    int64 `protobuf:"varint,2,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChargerLocation) Reset() {
+	*x = ChargerLocation{}
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChargerLocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChargerLocation) ProtoMessage() {}
+
+func (x *ChargerLocation) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChargerLocation.ProtoReflect.Descriptor instead.
+func (*ChargerLocation) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_events_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ChargerLocation) GetDepotId() string {
+	if x != nil {
+		return x.DepotId
+	}
+	return ""
+}
+
+func (x *ChargerLocation) GetUnixMicros() int64 {
+	if x != nil {
+		return x.UnixMicros
+	}
+	return 0
+}
+
+// EventLog describes the events of one partition with numbers above deleted_count. All partitions share the count of the one without a tier.
 type EventLog struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Count        uint64                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
@@ -601,7 +673,7 @@ type EventLog struct {
 
 func (x *EventLog) Reset() {
 	*x = EventLog{}
-	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +685,7 @@ func (x *EventLog) String() string {
 func (*EventLog) ProtoMessage() {}
 
 func (x *EventLog) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +698,7 @@ func (x *EventLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventLog.ProtoReflect.Descriptor instead.
 func (*EventLog) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_events_proto_rawDescGZIP(), []int{5}
+	return file_ampgrant_wire_v1_events_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EventLog) GetCount() uint64 {
@@ -666,14 +738,16 @@ type EventQuery struct {
 	TokenLabels   map[string]string `protobuf:"bytes,3,rep,name=token_labels,json=tokenLabels,proto3" json:"token_labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	DepotId       string            `protobuf:"bytes,4,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
 	// Empty selects all.
-	Kinds         []DepotEvent_Kind `protobuf:"varint,5,rep,packed,name=kinds,proto3,enum=ampgrant.wire.v1.DepotEvent_Kind" json:"kinds,omitempty"`
+	Kinds []DepotEvent_Kind `protobuf:"varint,5,rep,packed,name=kinds,proto3,enum=ampgrant.wire.v1.DepotEvent_Kind" json:"kinds,omitempty"`
+	// Selects among the events of KIND_RULE_END. Empty selects all.
+	Tier          string `protobuf:"bytes,6,opt,name=tier,proto3" json:"tier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EventQuery) Reset() {
 	*x = EventQuery{}
-	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +759,7 @@ func (x *EventQuery) String() string {
 func (*EventQuery) ProtoMessage() {}
 
 func (x *EventQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +772,7 @@ func (x *EventQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventQuery.ProtoReflect.Descriptor instead.
 func (*EventQuery) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_events_proto_rawDescGZIP(), []int{6}
+	return file_ampgrant_wire_v1_events_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EventQuery) GetAfterNumber() uint64 {
@@ -736,6 +810,13 @@ func (x *EventQuery) GetKinds() []DepotEvent_Kind {
 	return nil
 }
 
+func (x *EventQuery) GetTier() string {
+	if x != nil {
+		return x.Tier
+	}
+	return ""
+}
+
 type EventPage struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Events []*DepotEvent          `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
@@ -752,7 +833,7 @@ type EventPage struct {
 
 func (x *EventPage) Reset() {
 	*x = EventPage{}
-	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +845,7 @@ func (x *EventPage) String() string {
 func (*EventPage) ProtoMessage() {}
 
 func (x *EventPage) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +858,7 @@ func (x *EventPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventPage.ProtoReflect.Descriptor instead.
 func (*EventPage) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_events_proto_rawDescGZIP(), []int{7}
+	return file_ampgrant_wire_v1_events_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EventPage) GetEvents() []*DepotEvent {
@@ -819,7 +900,7 @@ var File_ampgrant_wire_v1_events_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_events_proto_rawDesc = "" +
 	"\n" +
-	"\x1dampgrant/wire/v1/events.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/model.proto\"\x8c\b\n" +
+	"\x1dampgrant/wire/v1/events.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/model.proto\"\xbd\b\n" +
 	"\n" +
 	"DepotEvent\x125\n" +
 	"\x04kind\x18\x01 \x01(\x0e2!.ampgrant.wire.v1.DepotEvent.KindR\x04kind\x12\x1d\n" +
@@ -840,8 +921,10 @@ const file_ampgrant_wire_v1_events_proto_rawDesc = "" +
 	"\x15departure_unix_micros\x18\f \x01(\x03R\x13departureUnixMicros\x12\x1f\n" +
 	"\vexcess_amps\x18\r \x01(\x05R\n" +
 	"excessAmps\x12,\n" +
-	"\x12plugged_charger_id\x18\x14 \x01(\tR\x10pluggedChargerId\x12%\n" +
-	"\x0ecompletes_kind\x18\x0e \x01(\bR\rcompletesKind\x12\x16\n" +
+	"\x12plugged_charger_id\x18\x14 \x01(\tR\x10pluggedChargerId\x12\x12\n" +
+	"\x04tier\x18\x17 \x01(\tR\x04tier\x12%\n" +
+	"\x0ecompletes_kind\x18\x0e \x01(\bR\rcompletesKind\x12\x1b\n" +
+	"\thas_moved\x18\x18 \x01(\bR\bhasMoved\x12\x16\n" +
 	"\x06number\x18\x0f \x01(\x04R\x06number\x12\x19\n" +
 	"\bdepot_id\x18\x10 \x01(\tR\adepotId\x12@\n" +
 	"\x06labels\x18\x11 \x03(\v2(.ampgrant.wire.v1.DepotEvent.LabelsEntryR\x06labels\x12%\n" +
@@ -888,20 +971,25 @@ const file_ampgrant_wire_v1_events_proto_rawDesc = "" +
 	"\x0efollows_outage\x18\b \x01(\bR\rfollowsOutage\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x92\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"M\n" +
+	"\x0fChargerLocation\x12\x19\n" +
+	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x1f\n" +
+	"\vunix_micros\x18\x02 \x01(\x03R\n" +
+	"unixMicros\"\x92\x01\n" +
 	"\bEventLog\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12#\n" +
 	"\rdeleted_count\x18\x02 \x01(\x04R\fdeletedCount\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x12,\n" +
-	"\x12oldest_unix_micros\x18\x04 \x01(\x03R\x10oldestUnixMicros\"\xd3\x02\n" +
+	"\x12oldest_unix_micros\x18\x04 \x01(\x03R\x10oldestUnixMicros\"\xe7\x02\n" +
 	"\n" +
 	"EventQuery\x12&\n" +
 	"\fafter_number\x18\x01 \x01(\x04H\x00R\vafterNumber\x88\x01\x01\x12&\n" +
 	"\x0ftoken_depot_ids\x18\x02 \x03(\tR\rtokenDepotIds\x12P\n" +
 	"\ftoken_labels\x18\x03 \x03(\v2-.ampgrant.wire.v1.EventQuery.TokenLabelsEntryR\vtokenLabels\x12\x19\n" +
 	"\bdepot_id\x18\x04 \x01(\tR\adepotId\x127\n" +
-	"\x05kinds\x18\x05 \x03(\x0e2!.ampgrant.wire.v1.DepotEvent.KindR\x05kinds\x1a>\n" +
+	"\x05kinds\x18\x05 \x03(\x0e2!.ampgrant.wire.v1.DepotEvent.KindR\x05kinds\x12\x12\n" +
+	"\x04tier\x18\x06 \x01(\tR\x04tier\x1a>\n" +
 	"\x10TokenLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x0f\n" +
@@ -927,7 +1015,7 @@ func file_ampgrant_wire_v1_events_proto_rawDescGZIP() []byte {
 }
 
 var file_ampgrant_wire_v1_events_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ampgrant_wire_v1_events_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_ampgrant_wire_v1_events_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_ampgrant_wire_v1_events_proto_goTypes = []any{
 	(DepotEvent_Kind)(0),    // 0: ampgrant.wire.v1.DepotEvent.Kind
 	(*DepotEvent)(nil),      // 1: ampgrant.wire.v1.DepotEvent
@@ -935,26 +1023,27 @@ var file_ampgrant_wire_v1_events_proto_goTypes = []any{
 	(*RuleEnds)(nil),        // 3: ampgrant.wire.v1.RuleEnds
 	(*RuleEndPosition)(nil), // 4: ampgrant.wire.v1.RuleEndPosition
 	(*EventReport)(nil),     // 5: ampgrant.wire.v1.EventReport
-	(*EventLog)(nil),        // 6: ampgrant.wire.v1.EventLog
-	(*EventQuery)(nil),      // 7: ampgrant.wire.v1.EventQuery
-	(*EventPage)(nil),       // 8: ampgrant.wire.v1.EventPage
-	nil,                     // 9: ampgrant.wire.v1.DepotEvent.LabelsEntry
-	nil,                     // 10: ampgrant.wire.v1.CoveredDepot.LabelsEntry
-	nil,                     // 11: ampgrant.wire.v1.EventReport.LabelsEntry
-	nil,                     // 12: ampgrant.wire.v1.EventQuery.TokenLabelsEntry
-	(*Rule)(nil),            // 13: ampgrant.wire.v1.Rule
+	(*ChargerLocation)(nil), // 6: ampgrant.wire.v1.ChargerLocation
+	(*EventLog)(nil),        // 7: ampgrant.wire.v1.EventLog
+	(*EventQuery)(nil),      // 8: ampgrant.wire.v1.EventQuery
+	(*EventPage)(nil),       // 9: ampgrant.wire.v1.EventPage
+	nil,                     // 10: ampgrant.wire.v1.DepotEvent.LabelsEntry
+	nil,                     // 11: ampgrant.wire.v1.CoveredDepot.LabelsEntry
+	nil,                     // 12: ampgrant.wire.v1.EventReport.LabelsEntry
+	nil,                     // 13: ampgrant.wire.v1.EventQuery.TokenLabelsEntry
+	(*Rule)(nil),            // 14: ampgrant.wire.v1.Rule
 }
 var file_ampgrant_wire_v1_events_proto_depIdxs = []int32{
 	0,  // 0: ampgrant.wire.v1.DepotEvent.kind:type_name -> ampgrant.wire.v1.DepotEvent.Kind
-	9,  // 1: ampgrant.wire.v1.DepotEvent.labels:type_name -> ampgrant.wire.v1.DepotEvent.LabelsEntry
-	13, // 2: ampgrant.wire.v1.DepotEvent.rule:type_name -> ampgrant.wire.v1.Rule
+	10, // 1: ampgrant.wire.v1.DepotEvent.labels:type_name -> ampgrant.wire.v1.DepotEvent.LabelsEntry
+	14, // 2: ampgrant.wire.v1.DepotEvent.rule:type_name -> ampgrant.wire.v1.Rule
 	2,  // 3: ampgrant.wire.v1.DepotEvent.covered_depots:type_name -> ampgrant.wire.v1.CoveredDepot
-	10, // 4: ampgrant.wire.v1.CoveredDepot.labels:type_name -> ampgrant.wire.v1.CoveredDepot.LabelsEntry
+	11, // 4: ampgrant.wire.v1.CoveredDepot.labels:type_name -> ampgrant.wire.v1.CoveredDepot.LabelsEntry
 	1,  // 5: ampgrant.wire.v1.RuleEnds.events:type_name -> ampgrant.wire.v1.DepotEvent
 	4,  // 6: ampgrant.wire.v1.RuleEnds.position:type_name -> ampgrant.wire.v1.RuleEndPosition
-	11, // 7: ampgrant.wire.v1.EventReport.labels:type_name -> ampgrant.wire.v1.EventReport.LabelsEntry
+	12, // 7: ampgrant.wire.v1.EventReport.labels:type_name -> ampgrant.wire.v1.EventReport.LabelsEntry
 	1,  // 8: ampgrant.wire.v1.EventReport.events:type_name -> ampgrant.wire.v1.DepotEvent
-	12, // 9: ampgrant.wire.v1.EventQuery.token_labels:type_name -> ampgrant.wire.v1.EventQuery.TokenLabelsEntry
+	13, // 9: ampgrant.wire.v1.EventQuery.token_labels:type_name -> ampgrant.wire.v1.EventQuery.TokenLabelsEntry
 	0,  // 10: ampgrant.wire.v1.EventQuery.kinds:type_name -> ampgrant.wire.v1.DepotEvent.Kind
 	1,  // 11: ampgrant.wire.v1.EventPage.events:type_name -> ampgrant.wire.v1.DepotEvent
 	12, // [12:12] is the sub-list for method output_type
@@ -970,14 +1059,14 @@ func file_ampgrant_wire_v1_events_proto_init() {
 		return
 	}
 	file_ampgrant_wire_v1_model_proto_init()
-	file_ampgrant_wire_v1_events_proto_msgTypes[6].OneofWrappers = []any{}
+	file_ampgrant_wire_v1_events_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_events_proto_rawDesc), len(file_ampgrant_wire_v1_events_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,9 +30,10 @@ const (
 	PlanningKind_PLANNING_KIND_UNSPECIFIED PlanningKind = 0
 	PlanningKind_PLANNING_KIND_DEPARTURE   PlanningKind = 1
 	PlanningKind_PLANNING_KIND_VEHICLE     PlanningKind = 2
-	// The id of these two is that of their depot.
-	PlanningKind_PLANNING_KIND_SETTINGS PlanningKind = 3
-	PlanningKind_PLANNING_KIND_TARIFF   PlanningKind = 4
+	// The id of these three is that of their depot.
+	PlanningKind_PLANNING_KIND_SETTINGS       PlanningKind = 3
+	PlanningKind_PLANNING_KIND_TARIFF         PlanningKind = 4
+	PlanningKind_PLANNING_KIND_TARIFF_HISTORY PlanningKind = 5
 )
 
 // Enum value maps for PlanningKind.
@@ -43,13 +44,15 @@ var (
 		2: "PLANNING_KIND_VEHICLE",
 		3: "PLANNING_KIND_SETTINGS",
 		4: "PLANNING_KIND_TARIFF",
+		5: "PLANNING_KIND_TARIFF_HISTORY",
 	}
 	PlanningKind_value = map[string]int32{
-		"PLANNING_KIND_UNSPECIFIED": 0,
-		"PLANNING_KIND_DEPARTURE":   1,
-		"PLANNING_KIND_VEHICLE":     2,
-		"PLANNING_KIND_SETTINGS":    3,
-		"PLANNING_KIND_TARIFF":      4,
+		"PLANNING_KIND_UNSPECIFIED":    0,
+		"PLANNING_KIND_DEPARTURE":      1,
+		"PLANNING_KIND_VEHICLE":        2,
+		"PLANNING_KIND_SETTINGS":       3,
+		"PLANNING_KIND_TARIFF":         4,
+		"PLANNING_KIND_TARIFF_HISTORY": 5,
 	}
 )
 
@@ -562,6 +565,113 @@ func (x *Tariff) GetPrices() []*DatedPrice {
 	return nil
 }
 
+// TariffHistory has what a depot's former tariffs have charged, for energy that is reported late. Only the store writes it.
+type TariffHistory struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	DepotId string                 `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
+	// In time order. Each applies from the end of the previous one, and the present Tariff from the end of the last.
+	Tariffs       []*FormerTariff `protobuf:"bytes,2,rep,name=tariffs,proto3" json:"tariffs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TariffHistory) Reset() {
+	*x = TariffHistory{}
+	mi := &file_ampgrant_wire_v1_planning_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TariffHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TariffHistory) ProtoMessage() {}
+
+func (x *TariffHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_planning_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TariffHistory.ProtoReflect.Descriptor instead.
+func (*TariffHistory) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_planning_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TariffHistory) GetDepotId() string {
+	if x != nil {
+		return x.DepotId
+	}
+	return ""
+}
+
+func (x *TariffHistory) GetTariffs() []*FormerTariff {
+	if x != nil {
+		return x.Tariffs
+	}
+	return nil
+}
+
+type FormerTariff struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent for a time without prices.
+	Tariff        *Tariff `protobuf:"bytes,1,opt,name=tariff,proto3" json:"tariff,omitempty"`
+	EndUnixMicros int64   `protobuf:"varint,2,opt,name=end_unix_micros,json=endUnixMicros,proto3" json:"end_unix_micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerTariff) Reset() {
+	*x = FormerTariff{}
+	mi := &file_ampgrant_wire_v1_planning_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerTariff) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerTariff) ProtoMessage() {}
+
+func (x *FormerTariff) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_planning_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerTariff.ProtoReflect.Descriptor instead.
+func (*FormerTariff) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_planning_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FormerTariff) GetTariff() *Tariff {
+	if x != nil {
+		return x.Tariff
+	}
+	return nil
+}
+
+func (x *FormerTariff) GetEndUnixMicros() int64 {
+	if x != nil {
+		return x.EndUnixMicros
+	}
+	return 0
+}
+
 type PriceWindow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Daily         *DailyWindow           `protobuf:"bytes,1,opt,name=daily,proto3" json:"daily,omitempty"`
@@ -572,7 +682,7 @@ type PriceWindow struct {
 
 func (x *PriceWindow) Reset() {
 	*x = PriceWindow{}
-	mi := &file_ampgrant_wire_v1_planning_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_planning_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +694,7 @@ func (x *PriceWindow) String() string {
 func (*PriceWindow) ProtoMessage() {}
 
 func (x *PriceWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_planning_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_planning_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +707,7 @@ func (x *PriceWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PriceWindow.ProtoReflect.Descriptor instead.
 func (*PriceWindow) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_planning_proto_rawDescGZIP(), []int{5}
+	return file_ampgrant_wire_v1_planning_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PriceWindow) GetDaily() *DailyWindow {
@@ -625,7 +735,7 @@ type DatedPrice struct {
 
 func (x *DatedPrice) Reset() {
 	*x = DatedPrice{}
-	mi := &file_ampgrant_wire_v1_planning_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_planning_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +747,7 @@ func (x *DatedPrice) String() string {
 func (*DatedPrice) ProtoMessage() {}
 
 func (x *DatedPrice) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_planning_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_planning_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +760,7 @@ func (x *DatedPrice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatedPrice.ProtoReflect.Descriptor instead.
 func (*DatedPrice) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_planning_proto_rawDescGZIP(), []int{6}
+	return file_ampgrant_wire_v1_planning_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DatedPrice) GetStartUnixMicros() int64 {
@@ -681,13 +791,14 @@ type PlanningItem struct {
 	Vehicle       *Vehicle               `protobuf:"bytes,2,opt,name=vehicle,proto3" json:"vehicle,omitempty"`
 	Settings      *PlanSettings          `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
 	Tariff        *Tariff                `protobuf:"bytes,4,opt,name=tariff,proto3" json:"tariff,omitempty"`
+	TariffHistory *TariffHistory         `protobuf:"bytes,5,opt,name=tariff_history,json=tariffHistory,proto3" json:"tariff_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlanningItem) Reset() {
 	*x = PlanningItem{}
-	mi := &file_ampgrant_wire_v1_planning_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_planning_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +810,7 @@ func (x *PlanningItem) String() string {
 func (*PlanningItem) ProtoMessage() {}
 
 func (x *PlanningItem) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_planning_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_planning_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +823,7 @@ func (x *PlanningItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanningItem.ProtoReflect.Descriptor instead.
 func (*PlanningItem) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_planning_proto_rawDescGZIP(), []int{7}
+	return file_ampgrant_wire_v1_planning_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PlanningItem) GetDeparture() *Departure {
@@ -743,6 +854,13 @@ func (x *PlanningItem) GetTariff() *Tariff {
 	return nil
 }
 
+func (x *PlanningItem) GetTariffHistory() *TariffHistory {
+	if x != nil {
+		return x.TariffHistory
+	}
+	return nil
+}
+
 type PlanningItemId struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kind          PlanningKind           `protobuf:"varint,1,opt,name=kind,proto3,enum=ampgrant.wire.v1.PlanningKind" json:"kind,omitempty"`
@@ -753,7 +871,7 @@ type PlanningItemId struct {
 
 func (x *PlanningItemId) Reset() {
 	*x = PlanningItemId{}
-	mi := &file_ampgrant_wire_v1_planning_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_planning_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +883,7 @@ func (x *PlanningItemId) String() string {
 func (*PlanningItemId) ProtoMessage() {}
 
 func (x *PlanningItemId) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_planning_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_planning_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +896,7 @@ func (x *PlanningItemId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanningItemId.ProtoReflect.Descriptor instead.
 func (*PlanningItemId) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_planning_proto_rawDescGZIP(), []int{8}
+	return file_ampgrant_wire_v1_planning_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PlanningItemId) GetKind() PlanningKind {
@@ -811,7 +929,7 @@ type PlanningUpdate struct {
 
 func (x *PlanningUpdate) Reset() {
 	*x = PlanningUpdate{}
-	mi := &file_ampgrant_wire_v1_planning_proto_msgTypes[9]
+	mi := &file_ampgrant_wire_v1_planning_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +941,7 @@ func (x *PlanningUpdate) String() string {
 func (*PlanningUpdate) ProtoMessage() {}
 
 func (x *PlanningUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_planning_proto_msgTypes[9]
+	mi := &file_ampgrant_wire_v1_planning_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +954,7 @@ func (x *PlanningUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanningUpdate.ProtoReflect.Descriptor instead.
 func (*PlanningUpdate) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_planning_proto_rawDescGZIP(), []int{9}
+	return file_ampgrant_wire_v1_planning_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PlanningUpdate) GetReplacesItems() bool {
@@ -918,7 +1036,13 @@ const file_ampgrant_wire_v1_planning_proto_rawDesc = "" +
 	"\x13base_micros_per_kwh\x18\x04 \x01(\x03H\x00R\x10baseMicrosPerKwh\x88\x01\x01\x127\n" +
 	"\awindows\x18\x05 \x03(\v2\x1d.ampgrant.wire.v1.PriceWindowR\awindows\x124\n" +
 	"\x06prices\x18\x06 \x03(\v2\x1c.ampgrant.wire.v1.DatedPriceR\x06pricesB\x16\n" +
-	"\x14_base_micros_per_kwh\"h\n" +
+	"\x14_base_micros_per_kwh\"d\n" +
+	"\rTariffHistory\x12\x19\n" +
+	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x128\n" +
+	"\atariffs\x18\x02 \x03(\v2\x1e.ampgrant.wire.v1.FormerTariffR\atariffs\"h\n" +
+	"\fFormerTariff\x120\n" +
+	"\x06tariff\x18\x01 \x01(\v2\x18.ampgrant.wire.v1.TariffR\x06tariff\x12&\n" +
+	"\x0fend_unix_micros\x18\x02 \x01(\x03R\rendUnixMicros\"h\n" +
 	"\vPriceWindow\x123\n" +
 	"\x05daily\x18\x01 \x01(\v2\x1d.ampgrant.wire.v1.DailyWindowR\x05daily\x12$\n" +
 	"\x0emicros_per_kwh\x18\x02 \x01(\x03R\fmicrosPerKwh\"\x86\x01\n" +
@@ -926,12 +1050,13 @@ const file_ampgrant_wire_v1_planning_proto_rawDesc = "" +
 	"DatedPrice\x12*\n" +
 	"\x11start_unix_micros\x18\x01 \x01(\x03R\x0fstartUnixMicros\x12&\n" +
 	"\x0fend_unix_micros\x18\x02 \x01(\x03R\rendUnixMicros\x12$\n" +
-	"\x0emicros_per_kwh\x18\x03 \x01(\x03R\fmicrosPerKwh\"\xec\x01\n" +
+	"\x0emicros_per_kwh\x18\x03 \x01(\x03R\fmicrosPerKwh\"\xb4\x02\n" +
 	"\fPlanningItem\x129\n" +
 	"\tdeparture\x18\x01 \x01(\v2\x1b.ampgrant.wire.v1.DepartureR\tdeparture\x123\n" +
 	"\avehicle\x18\x02 \x01(\v2\x19.ampgrant.wire.v1.VehicleR\avehicle\x12:\n" +
 	"\bsettings\x18\x03 \x01(\v2\x1e.ampgrant.wire.v1.PlanSettingsR\bsettings\x120\n" +
-	"\x06tariff\x18\x04 \x01(\v2\x18.ampgrant.wire.v1.TariffR\x06tariff\"T\n" +
+	"\x06tariff\x18\x04 \x01(\v2\x18.ampgrant.wire.v1.TariffR\x06tariff\x12F\n" +
+	"\x0etariff_history\x18\x05 \x01(\v2\x1f.ampgrant.wire.v1.TariffHistoryR\rtariffHistory\"T\n" +
 	"\x0ePlanningItemId\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.ampgrant.wire.v1.PlanningKindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\"\xd4\x01\n" +
@@ -939,13 +1064,14 @@ const file_ampgrant_wire_v1_planning_proto_rawDesc = "" +
 	"\x0ereplaces_items\x18\x01 \x01(\bR\rreplacesItems\x12;\n" +
 	"\tput_items\x18\x02 \x03(\v2\x1e.ampgrant.wire.v1.PlanningItemR\bputItems\x12E\n" +
 	"\rdeleted_items\x18\x03 \x03(\v2 .ampgrant.wire.v1.PlanningItemIdR\fdeletedItems\x12\x17\n" +
-	"\atag_key\x18\x04 \x01(\fR\x06tagKey*\x9b\x01\n" +
+	"\atag_key\x18\x04 \x01(\fR\x06tagKey*\xbd\x01\n" +
 	"\fPlanningKind\x12\x1d\n" +
 	"\x19PLANNING_KIND_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17PLANNING_KIND_DEPARTURE\x10\x01\x12\x19\n" +
 	"\x15PLANNING_KIND_VEHICLE\x10\x02\x12\x1a\n" +
 	"\x16PLANNING_KIND_SETTINGS\x10\x03\x12\x18\n" +
-	"\x14PLANNING_KIND_TARIFF\x10\x04B8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
+	"\x14PLANNING_KIND_TARIFF\x10\x04\x12 \n" +
+	"\x1cPLANNING_KIND_TARIFF_HISTORY\x10\x05B8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
 
 var (
 	file_ampgrant_wire_v1_planning_proto_rawDescOnce sync.Once
@@ -960,7 +1086,7 @@ func file_ampgrant_wire_v1_planning_proto_rawDescGZIP() []byte {
 }
 
 var file_ampgrant_wire_v1_planning_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ampgrant_wire_v1_planning_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_ampgrant_wire_v1_planning_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_ampgrant_wire_v1_planning_proto_goTypes = []any{
 	(PlanningKind)(0),        // 0: ampgrant.wire.v1.PlanningKind
 	(*Departure)(nil),        // 1: ampgrant.wire.v1.Departure
@@ -968,30 +1094,35 @@ var file_ampgrant_wire_v1_planning_proto_goTypes = []any{
 	(*PlanSettings)(nil),     // 3: ampgrant.wire.v1.PlanSettings
 	(*DefaultDeparture)(nil), // 4: ampgrant.wire.v1.DefaultDeparture
 	(*Tariff)(nil),           // 5: ampgrant.wire.v1.Tariff
-	(*PriceWindow)(nil),      // 6: ampgrant.wire.v1.PriceWindow
-	(*DatedPrice)(nil),       // 7: ampgrant.wire.v1.DatedPrice
-	(*PlanningItem)(nil),     // 8: ampgrant.wire.v1.PlanningItem
-	(*PlanningItemId)(nil),   // 9: ampgrant.wire.v1.PlanningItemId
-	(*PlanningUpdate)(nil),   // 10: ampgrant.wire.v1.PlanningUpdate
-	(*DailyWindow)(nil),      // 11: ampgrant.wire.v1.DailyWindow
+	(*TariffHistory)(nil),    // 6: ampgrant.wire.v1.TariffHistory
+	(*FormerTariff)(nil),     // 7: ampgrant.wire.v1.FormerTariff
+	(*PriceWindow)(nil),      // 8: ampgrant.wire.v1.PriceWindow
+	(*DatedPrice)(nil),       // 9: ampgrant.wire.v1.DatedPrice
+	(*PlanningItem)(nil),     // 10: ampgrant.wire.v1.PlanningItem
+	(*PlanningItemId)(nil),   // 11: ampgrant.wire.v1.PlanningItemId
+	(*PlanningUpdate)(nil),   // 12: ampgrant.wire.v1.PlanningUpdate
+	(*DailyWindow)(nil),      // 13: ampgrant.wire.v1.DailyWindow
 }
 var file_ampgrant_wire_v1_planning_proto_depIdxs = []int32{
 	4,  // 0: ampgrant.wire.v1.PlanSettings.default_departure:type_name -> ampgrant.wire.v1.DefaultDeparture
-	6,  // 1: ampgrant.wire.v1.Tariff.windows:type_name -> ampgrant.wire.v1.PriceWindow
-	7,  // 2: ampgrant.wire.v1.Tariff.prices:type_name -> ampgrant.wire.v1.DatedPrice
-	11, // 3: ampgrant.wire.v1.PriceWindow.daily:type_name -> ampgrant.wire.v1.DailyWindow
-	1,  // 4: ampgrant.wire.v1.PlanningItem.departure:type_name -> ampgrant.wire.v1.Departure
-	2,  // 5: ampgrant.wire.v1.PlanningItem.vehicle:type_name -> ampgrant.wire.v1.Vehicle
-	3,  // 6: ampgrant.wire.v1.PlanningItem.settings:type_name -> ampgrant.wire.v1.PlanSettings
-	5,  // 7: ampgrant.wire.v1.PlanningItem.tariff:type_name -> ampgrant.wire.v1.Tariff
-	0,  // 8: ampgrant.wire.v1.PlanningItemId.kind:type_name -> ampgrant.wire.v1.PlanningKind
-	8,  // 9: ampgrant.wire.v1.PlanningUpdate.put_items:type_name -> ampgrant.wire.v1.PlanningItem
-	9,  // 10: ampgrant.wire.v1.PlanningUpdate.deleted_items:type_name -> ampgrant.wire.v1.PlanningItemId
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 1: ampgrant.wire.v1.Tariff.windows:type_name -> ampgrant.wire.v1.PriceWindow
+	9,  // 2: ampgrant.wire.v1.Tariff.prices:type_name -> ampgrant.wire.v1.DatedPrice
+	7,  // 3: ampgrant.wire.v1.TariffHistory.tariffs:type_name -> ampgrant.wire.v1.FormerTariff
+	5,  // 4: ampgrant.wire.v1.FormerTariff.tariff:type_name -> ampgrant.wire.v1.Tariff
+	13, // 5: ampgrant.wire.v1.PriceWindow.daily:type_name -> ampgrant.wire.v1.DailyWindow
+	1,  // 6: ampgrant.wire.v1.PlanningItem.departure:type_name -> ampgrant.wire.v1.Departure
+	2,  // 7: ampgrant.wire.v1.PlanningItem.vehicle:type_name -> ampgrant.wire.v1.Vehicle
+	3,  // 8: ampgrant.wire.v1.PlanningItem.settings:type_name -> ampgrant.wire.v1.PlanSettings
+	5,  // 9: ampgrant.wire.v1.PlanningItem.tariff:type_name -> ampgrant.wire.v1.Tariff
+	6,  // 10: ampgrant.wire.v1.PlanningItem.tariff_history:type_name -> ampgrant.wire.v1.TariffHistory
+	0,  // 11: ampgrant.wire.v1.PlanningItemId.kind:type_name -> ampgrant.wire.v1.PlanningKind
+	10, // 12: ampgrant.wire.v1.PlanningUpdate.put_items:type_name -> ampgrant.wire.v1.PlanningItem
+	11, // 13: ampgrant.wire.v1.PlanningUpdate.deleted_items:type_name -> ampgrant.wire.v1.PlanningItemId
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_planning_proto_init() }
@@ -1007,7 +1138,7 @@ func file_ampgrant_wire_v1_planning_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_planning_proto_rawDesc), len(file_ampgrant_wire_v1_planning_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
