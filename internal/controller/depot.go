@@ -27,6 +27,8 @@ type depot struct {
 	claim *wire.Claim
 	// deadline is the reconciler's, as a time.Duration.
 	deadline atomic.Int64
+	// queuedAt is when the depot last entered a queue of the scheduler, as a time.Duration.
+	queuedAt atomic.Int64
 	// isUrgent is set from a safety rule or a reading until the next step, and then while a safety cap is pending.
 	isUrgent atomic.Bool
 	// unfencedPercent is that of the latest step, and 100 before the first.

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/veltra-depots/ampgrant/internal/common/depotmetrics"
+	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
@@ -22,6 +23,8 @@ type metrics struct {
 	assertionFailures    prometheus.Counter
 	refusals             prometheus.Counter
 	takeoverDurations    prometheus.Histogram
+
+	updateDurations, stepDurations, outboxDurations, confirmationDurations node.StageHistogram
 }
 
 func newMetrics(c *Controller) *metrics {
@@ -42,6 +45,9 @@ func newMetrics(c *Controller) *metrics {
 			Buckets: prometheus.ExponentialBuckets(0.025, 2, 6),
 		}),
 	}
+	getStage := c.config.Node.GetStageHistogram
+	m.updateDurations, m.stepDurations, m.outboxDurations = getStage("session_update"), getStage("step"), getStage("outbox")
+	m.confirmationDurations = getStage("confirmation")
 	deliveries := factory.NewCounterVec(
 		prometheus.CounterOpts{Name: metricPrefix + "deliveries_total", Help: "Grants and fences sent to gateways."}, []string{"lane"})
 	for lane := range m.deliveries {

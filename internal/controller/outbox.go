@@ -34,9 +34,11 @@ type outbox struct {
 	// hasOutput is set from a new claim or frame until the next flush.
 	hasOutput atomic.Bool
 
-	mutex             sync.Mutex
-	claims            map[string]*wire.Claim
-	frames            lanes.Queue[uint64, queuedFrame]
+	mutex  sync.Mutex
+	claims map[string]*wire.Claim
+	frames lanes.Queue[uint64, queuedFrame]
+	// firstFrameAt is when frames stopped being empty.
+	firstFrameAt      time.Time
 	soleConnectionIDs map[uint64]struct{}
 	pingNumber        uint64
 	isPingDue         bool
@@ -73,6 +75,9 @@ func (o *outbox) putClaim(claim *wire.Claim) {
 // putFrame sends only a large batch. The caller calls flushOutput after its last frame.
 func (o *outbox) putFrame(connectionID uint64, lane wire.Lane, frame queuedFrame) {
 	o.mutex.Lock()
+	if o.frames.Len() == 0 {
+		o.firstFrameAt = time.Now()
+	}
 	if o.frames.Put(connectionID, lane, frame) {
 		o.metrics.supersededDeliveries.Inc()
 	}
@@ -144,6 +149,9 @@ func (o *outbox) takeBatch() *wire.RelayDownlink {
 		o.pingNumber++
 		o.isPingDue, batch.PingNumber = false, o.pingNumber
 		batch.RoundTripMicros = o.roundTrip.HandlePing(o.pingNumber, time.Since(o.createdAt)).Microseconds()
+	}
+	if len(deliveries) > 0 {
+		o.metrics.outboxDurations.RecordDuration(time.Since(o.firstFrameAt))
 	}
 	for index := range deliveries {
 		delivery := &deliveries[index]

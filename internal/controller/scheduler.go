@@ -90,6 +90,9 @@ func (s *scheduler) queueDepots(now time.Duration, depots []*depot) {
 		if int64(now) < d.deadline.Load() {
 			d.deadline.Store(int64(now))
 		}
+		if d.queueState == notQueued {
+			d.queuedAt.Store(int64(now))
+		}
 		switch {
 		case d.queueState != queuedUrgent && d.isUrgent.Load():
 			d.queueState, s.urgent.depots = queuedUrgent, append(s.urgent.depots, d)
@@ -180,8 +183,10 @@ func (c *Controller) stepQueuedDepots(startedAt, routineBudget time.Duration) {
 		if d == nil {
 			return
 		}
+		queuedAt := time.Duration(d.queuedAt.Load())
 		c.stepDepot(d)
 		now, hasOutput, hasUrgentOutput = c.readClock(), true, hasUrgentOutput || isUrgent
+		c.metrics.stepDurations.RecordDuration(now - queuedAt)
 	}
 }
 

@@ -266,7 +266,8 @@ func (s *session) receiveUpdates(stream storeclient.SessionStream) error {
 			s.watchdog.Reset(s.controller.periods.streamTimeout)
 			continue
 		}
-		s.controller.health.updateStartedAt.Store(int64(s.controller.readClock()))
+		receivedAt := s.controller.readClock()
+		s.controller.health.updateStartedAt.Store(int64(receivedAt))
 		s.controller.timeline.RecordAges(s.openedAt, update.RevisionAges)
 		s.controller.applyUpdate(update, inlineBudget)
 		s.revision = max(s.revision, update.Revision)
@@ -279,6 +280,7 @@ func (s *session) receiveUpdates(stream storeclient.SessionStream) error {
 			s.flush()
 		}
 		s.controller.health.updateStartedAt.Store(0)
+		s.controller.metrics.updateDurations.RecordDuration(s.controller.readClock() - receivedAt)
 	}
 }
 
@@ -304,7 +306,9 @@ func (s *session) resolveConfirmation(number uint64) (startedAt time.Duration, i
 	if s.confirmedAt = s.confirmations[position].startedAt; !s.largeUpdates.isOverdue(s.controller.readClock()) && !s.controller.health.areStepsLate.Load() {
 		s.appliedConfirmationNumber = number
 	}
-	s.pacer.recordRoundTrip(s.controller.readClock() - s.confirmedAt)
+	roundTrip := s.controller.readClock() - s.confirmedAt
+	s.pacer.recordRoundTrip(roundTrip)
+	s.controller.metrics.confirmationDurations.RecordDuration(roundTrip)
 	s.streamNumber = cmp.Or(s.streamNumber, number)
 	s.confirmations = slices.Delete(s.confirmations, 0, position+1)
 	return s.confirmedAt, true

@@ -99,7 +99,7 @@ func (m *machine) Apply(entries [][]byte) error {
 		}
 		if term != nil {
 			term.proposer.recordApplied(ids[groupStart : index+1])
-			term.sendEffects(totalBytes)
+			term.sendEffects(totalBytes, start)
 		}
 		m.compareAfter(ids[index], entry)
 		clear(proposals[groupStart : index+1])

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
@@ -23,6 +24,7 @@ type metrics struct {
 	shareChanges                     prometheus.Counter
 	streamOverflows                  prometheus.Counter
 	checksums                        prometheus.Counter
+	applyDurations                   node.StageHistogram
 }
 
 func newMetrics(registry prometheus.Registerer, machine *machine) *metrics {
@@ -99,11 +101,11 @@ func (nodeCollector) Describe(descriptions chan<- *prometheus.Desc) {
 }
 
 func (listNodes nodeCollector) Collect(samples chan<- prometheus.Metric) {
-	for _, node := range listNodes() {
+	for _, status := range listNodes() {
 		value := 0.0
-		if node.Reachable {
+		if status.Reachable {
 			value = 1
 		}
-		samples <- prometheus.MustNewConstMetric(nodeUpDescription, prometheus.GaugeValue, value, node.Role, node.Name)
+		samples <- prometheus.MustNewConstMetric(nodeUpDescription, prometheus.GaugeValue, value, status.Role, status.Name)
 	}
 }

@@ -156,6 +156,7 @@ func newServer(config Config) (*server, error) {
 	}
 	s.presence.controllerTimeout = s.controllerTimeout
 	s.metrics = newMetrics(config.Node.Registry, s.machine)
+	s.metrics.applyDurations = config.Node.GetStageHistogram("apply")
 	config.Node.Registry.MustRegister(nodeCollector(s.listNodes), prometheus.CollectorFunc(s.collectSiteMetrics))
 	var err error
 	s.replica, err = replica.Open(replica.Config{

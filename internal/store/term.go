@@ -158,7 +158,7 @@ func (t *leaderTerm) publishEffectsLocked(applied *proposal, effects *state.Effe
 }
 
 // sendEffects sends what publishEffectsLocked has queued, first the updates, for which cuts wait.
-func (t *leaderTerm) sendEffects(commitBytes int) {
+func (t *leaderTerm) sendEffects(commitBytes int, applyStartTime time.Time) {
 	t.mutex.Lock()
 	sessions := slices.Collect(maps.Values(t.sessions))
 	t.mutex.Unlock()
@@ -168,6 +168,7 @@ func (t *leaderTerm) sendEffects(commitBytes int) {
 		for _, session := range sessions {
 			session.sender.Flush()
 		}
+		t.metrics.applyDurations.RecordDuration(time.Since(applyStartTime))
 		for _, sender := range replySenders {
 			sender.Flush()
 		}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -67,6 +68,8 @@ type Node struct {
 	certificates                certificateWatcher
 	handshakeLog                handshakeLog
 	siteQuotas                  siteQuotaTable
+	stagesOnce                  sync.Once
+	stages                      *prometheus.HistogramVec
 	// refusedAt is when a peer last refused this node's certificate.
 	refusedAt atomic.Pointer[time.Time]
 }
@@ -92,7 +95,7 @@ func Start(options Options) (*Node, error) {
 		}
 	}
 	n.Logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", n.Name)
-	n.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	n.Registry.MustRegister(newRuntimeCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	if options.MetricsAddress != "" {
 		if err := n.startMonitor(options.MetricsAddress); err != nil {
 			return nil, fmt.Errorf("--metrics-listen %q: %w", options.MetricsAddress, err)

@@ -80,6 +80,7 @@ func New(localNode *node.Node, addresses []string) (*Client, error) {
 	// Only api nodes write. Their streams open now, so that no write waits for a handshake.
 	if localNode.Credentials.Role == pki.RoleAPI {
 		for _, lane := range client.lanes {
+			lane.queueDurations = localNode.GetStageHistogram("write_queue")
 			client.goroutines.Go(lane.run)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/batching"
+	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/stream"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
@@ -60,6 +61,7 @@ type writeLane struct {
 	smallBatchCount int
 	shedsFloods     bool
 	flushTrigger    *batching.Trigger
+	queueDurations  node.StageHistogram
 
 	mutex sync.Mutex
 	// sender is nil while the lane has no stream.
@@ -293,7 +295,9 @@ func (l *writeLane) takeBatch(sender *stream.Sender[wire.WriteRequests]) *wire.W
 	batch, sizeBytes := &wire.WriteRequests{ClientId: l.clientID, OldestPendingSequence: l.oldestPending}, 0
 	for ; l.nextUnsent < l.nextSequence && sizeBytes < maxBatchBytes; l.nextUnsent++ {
 		if pending := l.pending[l.nextUnsent]; pending != nil {
-			pending.attemptCount++
+			if pending.attemptCount++; len(batch.Requests) == 0 {
+				l.queueDurations.RecordDuration(time.Since(pending.enqueuedAt))
+			}
 			sizeBytes += pending.sizeBytes
 			batch.Requests = append(batch.Requests, &pending.request)
 		}
