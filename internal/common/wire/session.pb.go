@@ -257,6 +257,10 @@ type SessionUpdate struct {
 	RemainingBytes uint64 `protobuf:"varint,8,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
 	// A message with these has nothing else. It follows the messages with their placeholders.
 	DeferredParts []*DeferredPart `protobuf:"bytes,9,rep,name=deferred_parts,json=deferredParts,proto3" json:"deferred_parts,omitempty"`
+	// A message with this has nothing else, and may come between two fragments. It previews the updates that wait for
+	// a slow link, which follow in full. Its depots are as a placeholder without deferred_number, and its wide_updates
+	// have only safety caps. A site also gets the latest confirmation, if all those updates are routine (S21).
+	Preview *SessionUpdate `protobuf:"bytes,10,opt,name=preview,proto3" json:"preview,omitempty"`
 	// Set with confirmation_number: the store's clock, read after that confirmation's request arrived.
 	Clock         *ClockReading `protobuf:"bytes,110,opt,name=clock,proto3" json:"clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -377,6 +381,13 @@ func (x *SessionUpdate) GetDeferredParts() []*DeferredPart {
 	return nil
 }
 
+func (x *SessionUpdate) GetPreview() *SessionUpdate {
+	if x != nil {
+		return x.Preview
+	}
+	return nil
+}
+
 func (x *SessionUpdate) GetClock() *ClockReading {
 	if x != nil {
 		return x.Clock
@@ -474,9 +485,12 @@ type DepotUpdate struct {
 	// rules like this without decoding them, and the controller decodes them on the depot's own goroutine.
 	EncodedRules []byte `protobuf:"bytes,11,opt,name=encoded_rules,json=encodedRules,proto3" json:"encoded_rules,omitempty"`
 	// If not 0, this is the placeholder of a large update, which follows in the DeferredParts with this number.
-	// It has only depot_id, epoch, revision and readings. Later updates of other depots need not wait for
+	// It has only depot_id, epoch, revision, readings, committed_write_number, is_routine, and the lowest
+	// safety caps in put_rules. Later updates of other depots need not wait for
 	// the parts. Those of this depot must, and so must each later confirmation for this depot (S6, S9).
 	DeferredNumber uint64 `protobuf:"varint,12,opt,name=deferred_number,json=deferredNumber,proto3" json:"deferred_number,omitempty"`
+	// Only in a placeholder: the update has only saved and deleted rules, planning items, readings and a committed write (S21).
+	IsRoutine bool `protobuf:"varint,14,opt,name=is_routine,json=isRoutine,proto3" json:"is_routine,omitempty"`
 	// The highest version of a safety rule in encoded_rules, by which the leader orders the depots of a takeover.
 	LatestSafetyVersion uint64 `protobuf:"varint,13,opt,name=latest_safety_version,json=latestSafetyVersion,proto3" json:"latest_safety_version,omitempty"`
 	// Each is the latest of its circuit. They do not change revision.
@@ -607,6 +621,13 @@ func (x *DepotUpdate) GetDeferredNumber() uint64 {
 		return x.DeferredNumber
 	}
 	return 0
+}
+
+func (x *DepotUpdate) GetIsRoutine() bool {
+	if x != nil {
+		return x.IsRoutine
+	}
+	return false
 }
 
 func (x *DepotUpdate) GetLatestSafetyVersion() uint64 {
@@ -1466,7 +1487,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x04site\x18( \x01(\v2\x16.ampgrant.wire.v1.SiteR\x04site\x1aA\n" +
 	"\x13DepotRevisionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb4\x05\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xef\x05\n" +
 	"\rSessionUpdate\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12J\n" +
@@ -1479,12 +1500,14 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\fwide_updates\x18\x06 \x03(\v2 .ampgrant.wire.v1.WideRuleUpdateR\vwideUpdates\x12\x1a\n" +
 	"\bfragment\x18\a \x01(\fR\bfragment\x12'\n" +
 	"\x0fremaining_bytes\x18\b \x01(\x04R\x0eremainingBytes\x12E\n" +
-	"\x0edeferred_parts\x18\t \x03(\v2\x1e.ampgrant.wire.v1.DeferredPartR\rdeferredParts\x124\n" +
+	"\x0edeferred_parts\x18\t \x03(\v2\x1e.ampgrant.wire.v1.DeferredPartR\rdeferredParts\x129\n" +
+	"\apreview\x18\n" +
+	" \x01(\v2\x1f.ampgrant.wire.v1.SessionUpdateR\apreview\x124\n" +
 	"\x05clock\x18n \x01(\v2\x1e.ampgrant.wire.v1.ClockReadingR\x05clockJ\x04\b\x05\x10\x06J\x04\bF\x10GJ\x04\bP\x10QJ\x04\bQ\x10R\"c\n" +
 	"\fDeferredPart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12'\n" +
-	"\x0fremaining_bytes\x18\x03 \x01(\x04R\x0eremainingBytes\"\x82\a\n" +
+	"\x0fremaining_bytes\x18\x03 \x01(\x04R\x0eremainingBytes\"\xa1\a\n" +
 	"\vDepotUpdate\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -1500,7 +1523,9 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x0fscheduled_rules\x18\n" +
 	" \x03(\v2\x16.ampgrant.wire.v1.RuleR\x0escheduledRules\x12#\n" +
 	"\rencoded_rules\x18\v \x01(\fR\fencodedRules\x12'\n" +
-	"\x0fdeferred_number\x18\f \x01(\x04R\x0edeferredNumber\x122\n" +
+	"\x0fdeferred_number\x18\f \x01(\x04R\x0edeferredNumber\x12\x1d\n" +
+	"\n" +
+	"is_routine\x18\x0e \x01(\bR\tisRoutine\x122\n" +
 	"\x15latest_safety_version\x18\r \x01(\x04R\x13latestSafetyVersion\x125\n" +
 	"\breadings\x18< \x03(\v2\x19.ampgrant.wire.v1.ReadingR\breadings\x12*\n" +
 	"\x11saved_unix_micros\x18_ \x01(\x03R\x0fsavedUnixMicros\x124\n" +
@@ -1647,29 +1672,30 @@ var file_ampgrant_wire_v1_session_proto_depIdxs = []int32{
 	15, // 7: ampgrant.wire.v1.SessionUpdate.revision_ages:type_name -> ampgrant.wire.v1.RevisionAge
 	16, // 8: ampgrant.wire.v1.SessionUpdate.wide_updates:type_name -> ampgrant.wire.v1.WideRuleUpdate
 	3,  // 9: ampgrant.wire.v1.SessionUpdate.deferred_parts:type_name -> ampgrant.wire.v1.DeferredPart
-	17, // 10: ampgrant.wire.v1.SessionUpdate.clock:type_name -> ampgrant.wire.v1.ClockReading
-	5,  // 11: ampgrant.wire.v1.DepotUpdate.assignment:type_name -> ampgrant.wire.v1.Assignment
-	18, // 12: ampgrant.wire.v1.DepotUpdate.put_rules:type_name -> ampgrant.wire.v1.Rule
-	18, // 13: ampgrant.wire.v1.DepotUpdate.scheduled_rules:type_name -> ampgrant.wire.v1.Rule
-	19, // 14: ampgrant.wire.v1.DepotUpdate.readings:type_name -> ampgrant.wire.v1.Reading
-	17, // 15: ampgrant.wire.v1.DepotUpdate.clock:type_name -> ampgrant.wire.v1.ClockReading
-	20, // 16: ampgrant.wire.v1.DepotUpdate.planning:type_name -> ampgrant.wire.v1.PlanningUpdate
-	21, // 17: ampgrant.wire.v1.DepotUpdate.open_delegation:type_name -> ampgrant.wire.v1.Delegation
-	22, // 18: ampgrant.wire.v1.Assignment.depot:type_name -> ampgrant.wire.v1.Depot
-	6,  // 19: ampgrant.wire.v1.Assignment.draining:type_name -> ampgrant.wire.v1.DrainingCharger
-	7,  // 20: ampgrant.wire.v1.Assignment.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	23, // 21: ampgrant.wire.v1.Assignment.lost_caps:type_name -> ampgrant.wire.v1.LostCaps
-	24, // 22: ampgrant.wire.v1.DrainingCharger.charger:type_name -> ampgrant.wire.v1.Charger
-	10, // 23: ampgrant.wire.v1.DrainingCharger.displacement:type_name -> ampgrant.wire.v1.Displacement
-	8,  // 24: ampgrant.wire.v1.ChargerRecord.step_ceilings:type_name -> ampgrant.wire.v1.StepCeiling
-	7,  // 25: ampgrant.wire.v1.DepotWrite.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	25, // 26: ampgrant.wire.v1.DepotWrite.cap_report:type_name -> ampgrant.wire.v1.CapReport
-	26, // 27: ampgrant.wire.v1.DepotWrite.budget_report:type_name -> ampgrant.wire.v1.BudgetReport
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	2,  // 10: ampgrant.wire.v1.SessionUpdate.preview:type_name -> ampgrant.wire.v1.SessionUpdate
+	17, // 11: ampgrant.wire.v1.SessionUpdate.clock:type_name -> ampgrant.wire.v1.ClockReading
+	5,  // 12: ampgrant.wire.v1.DepotUpdate.assignment:type_name -> ampgrant.wire.v1.Assignment
+	18, // 13: ampgrant.wire.v1.DepotUpdate.put_rules:type_name -> ampgrant.wire.v1.Rule
+	18, // 14: ampgrant.wire.v1.DepotUpdate.scheduled_rules:type_name -> ampgrant.wire.v1.Rule
+	19, // 15: ampgrant.wire.v1.DepotUpdate.readings:type_name -> ampgrant.wire.v1.Reading
+	17, // 16: ampgrant.wire.v1.DepotUpdate.clock:type_name -> ampgrant.wire.v1.ClockReading
+	20, // 17: ampgrant.wire.v1.DepotUpdate.planning:type_name -> ampgrant.wire.v1.PlanningUpdate
+	21, // 18: ampgrant.wire.v1.DepotUpdate.open_delegation:type_name -> ampgrant.wire.v1.Delegation
+	22, // 19: ampgrant.wire.v1.Assignment.depot:type_name -> ampgrant.wire.v1.Depot
+	6,  // 20: ampgrant.wire.v1.Assignment.draining:type_name -> ampgrant.wire.v1.DrainingCharger
+	7,  // 21: ampgrant.wire.v1.Assignment.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	23, // 22: ampgrant.wire.v1.Assignment.lost_caps:type_name -> ampgrant.wire.v1.LostCaps
+	24, // 23: ampgrant.wire.v1.DrainingCharger.charger:type_name -> ampgrant.wire.v1.Charger
+	10, // 24: ampgrant.wire.v1.DrainingCharger.displacement:type_name -> ampgrant.wire.v1.Displacement
+	8,  // 25: ampgrant.wire.v1.ChargerRecord.step_ceilings:type_name -> ampgrant.wire.v1.StepCeiling
+	7,  // 26: ampgrant.wire.v1.DepotWrite.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	25, // 27: ampgrant.wire.v1.DepotWrite.cap_report:type_name -> ampgrant.wire.v1.CapReport
+	26, // 28: ampgrant.wire.v1.DepotWrite.budget_report:type_name -> ampgrant.wire.v1.BudgetReport
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_session_proto_init() }

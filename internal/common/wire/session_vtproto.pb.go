@@ -95,6 +95,7 @@ func (m *SessionUpdate) CloneVT() *SessionUpdate {
 	r.ConfirmedRevision = m.ConfirmedRevision
 	r.PendingMicros = m.PendingMicros
 	r.RemainingBytes = m.RemainingBytes
+	r.Preview = m.Preview.CloneVT()
 	r.Clock = m.Clock.CloneVT()
 	if rhs := m.Depots; rhs != nil {
 		tmpContainer := make([]*DepotUpdate, len(rhs))
@@ -176,6 +177,7 @@ func (m *DepotUpdate) CloneVT() *DepotUpdate {
 	r.ReplaceRules = m.ReplaceRules
 	r.CommittedWriteNumber = m.CommittedWriteNumber
 	r.DeferredNumber = m.DeferredNumber
+	r.IsRoutine = m.IsRoutine
 	r.LatestSafetyVersion = m.LatestSafetyVersion
 	r.SavedUnixMicros = m.SavedUnixMicros
 	r.Clock = m.Clock.CloneVT()
@@ -637,6 +639,9 @@ func (this *SessionUpdate) EqualVT(that *SessionUpdate) bool {
 			}
 		}
 	}
+	if !this.Preview.EqualVT(that.Preview) {
+		return false
+	}
 	if this.ConfirmedRevision != that.ConfirmedRevision {
 		return false
 	}
@@ -778,6 +783,9 @@ func (this *DepotUpdate) EqualVT(that *DepotUpdate) bool {
 		return false
 	}
 	if this.LatestSafetyVersion != that.LatestSafetyVersion {
+		return false
+	}
+	if this.IsRoutine != that.IsRoutine {
 		return false
 	}
 	if !this.OpenDelegation.EqualVT(that.OpenDelegation) {
@@ -1486,6 +1494,16 @@ func (m *SessionUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.Preview != nil {
+		size, err := m.Preview.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
+	}
 	if len(m.DeferredParts) > 0 {
 		for iNdEx := len(m.DeferredParts) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.DeferredParts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1705,6 +1723,16 @@ func (m *DepotUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.IsRoutine {
+		i--
+		if m.IsRoutine {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.LatestSafetyVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestSafetyVersion))
@@ -2705,6 +2733,10 @@ func (m *SessionUpdate) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Preview != nil {
+		l = m.Preview.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.ConfirmedRevision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfirmedRevision))
 	}
@@ -2805,6 +2837,9 @@ func (m *DepotUpdate) SizeVT() (n int) {
 	}
 	if m.LatestSafetyVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatestSafetyVersion))
+	}
+	if m.IsRoutine {
+		n += 2
 	}
 	if m.OpenDelegation != nil {
 		l = m.OpenDelegation.SizeVT()
@@ -3929,6 +3964,42 @@ func (m *SessionUpdate) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Preview", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Preview == nil {
+				m.Preview = &SessionUpdate{}
+			}
+			if err := m.Preview.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedRevision", wireType)
@@ -4584,6 +4655,26 @@ func (m *DepotUpdate) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRoutine", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRoutine = bool(v != 0)
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OpenDelegation", wireType)

@@ -174,11 +174,15 @@ func (x *SiteAnswer) GetMessage() string {
 	return ""
 }
 
-// SiteMessage goes from a site to a store member, and has one field.
+// SiteMessage goes from a site to a store member, and has an answer or a report, or opens a stream.
 type SiteMessage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Answer        *SiteAnswer            `protobuf:"bytes,1,opt,name=answer,proto3" json:"answer,omitempty"`
-	Report        *SiteReport            `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Answer *SiteAnswer            `protobuf:"bytes,1,opt,name=answer,proto3" json:"answer,omitempty"`
+	Report *SiteReport            `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
+	// Set in the first message of a stream. A site opens two with the same random value. One carries the
+	// reports and the queries for which a cut waits, and the one with is_bulk all other queries.
+	StreamPairId  uint64 `protobuf:"varint,3,opt,name=stream_pair_id,json=streamPairId,proto3" json:"stream_pair_id,omitempty"`
+	IsBulk        bool   `protobuf:"varint,4,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,6 +229,20 @@ func (x *SiteMessage) GetReport() *SiteReport {
 		return x.Report
 	}
 	return nil
+}
+
+func (x *SiteMessage) GetStreamPairId() uint64 {
+	if x != nil {
+		return x.StreamPairId
+	}
+	return 0
+}
+
+func (x *SiteMessage) GetIsBulk() bool {
+	if x != nil {
+		return x.IsBulk
+	}
+	return false
 }
 
 // SiteReport is a site's heartbeat. The list of depots needs no call over any uplink, because it uses these.
@@ -448,10 +466,12 @@ const file_ampgrant_wire_v1_site_service_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1c\n" +
 	"\tresponses\x18\x02 \x03(\fR\tresponses\x12\x12\n" +
 	"\x04code\x18\x03 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x04 \x01(\tR\amessage\"y\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\"\xb8\x01\n" +
 	"\vSiteMessage\x124\n" +
 	"\x06answer\x18\x01 \x01(\v2\x1c.ampgrant.wire.v1.SiteAnswerR\x06answer\x124\n" +
-	"\x06report\x18\x02 \x01(\v2\x1c.ampgrant.wire.v1.SiteReportR\x06report\"\x8f\x01\n" +
+	"\x06report\x18\x02 \x01(\v2\x1c.ampgrant.wire.v1.SiteReportR\x06report\x12$\n" +
+	"\x0estream_pair_id\x18\x03 \x01(\x04R\fstreamPairId\x12\x17\n" +
+	"\ais_bulk\x18\x04 \x01(\bR\x06isBulk\"\x8f\x01\n" +
 	"\n" +
 	"SiteReport\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12-\n" +

@@ -79,6 +79,8 @@ func (m *SiteMessage) CloneVT() *SiteMessage {
 	r := new(SiteMessage)
 	r.Answer = m.Answer.CloneVT()
 	r.Report = m.Report.CloneVT()
+	r.StreamPairId = m.StreamPairId
+	r.IsBulk = m.IsBulk
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -242,6 +244,12 @@ func (this *SiteMessage) EqualVT(that *SiteMessage) bool {
 		return false
 	}
 	if !this.Report.EqualVT(that.Report) {
+		return false
+	}
+	if this.StreamPairId != that.StreamPairId {
+		return false
+	}
+	if this.IsBulk != that.IsBulk {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -507,6 +515,21 @@ func (m *SiteMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsBulk {
+		i--
+		if m.IsBulk {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.StreamPairId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StreamPairId))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Report != nil {
 		size, err := m.Report.MarshalToSizedBufferVT(dAtA[:i])
@@ -789,6 +812,12 @@ func (m *SiteMessage) SizeVT() (n int) {
 	if m.Report != nil {
 		l = m.Report.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StreamPairId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StreamPairId))
+	}
+	if m.IsBulk {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1317,6 +1346,45 @@ func (m *SiteMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StreamPairId", wireType)
+			}
+			m.StreamPairId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StreamPairId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBulk", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBulk = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
