@@ -18,6 +18,15 @@ var clockMutations = []directedMutation{
 	{selectSequence("short step back beside a frozen clock"), mutation{"S18 readings outlast a short step back", []edit{
 		{stateClockFile, "next.BackSumMicros += max(-update.StepMicros, 0)", ""},
 	}}},
+	{selectRegression("step back just after a start"), mutation{"S18 grant that undoes a step after a step back is no increase", []edit{
+		{"internal/controller/core/ledger/account.go", "max(a.clock.GetPassedTime(), e.passedTime)", "a.clock.GetPassedTime()"},
+	}}},
+	{selectRegression("missed jump that is undone"), mutation{"S18 owner keeps a bound that rests on steps after a step back", []edit{
+		{"internal/controller/core/ledger/ledger.go", "max(previousAmps, l.counters[counter].stepFreeAmps)", "previousAmps"},
+	}}},
+	{selectRegression("missed jump that is undone"), mutation{"S18 successor inherits a bound that rests on steps after a step back", []edit{
+		{"internal/controller/core/authority/enforcement.go", "len(stepFree) > 0 && !a.ledger.HasUnreleasedSteps(int32(counter))", "false"},
+	}}},
 	{selectSequence("end of a cap in a dispute"), mutation{"S18 stores correct the clock without the controllers", []edit{
 		{supervisorFile, " && c.Controllers.IsKnown && !c.Controllers.Subtract(storesMicros).IsBeyondTolerance()", ""},
 	}}},

@@ -20,6 +20,9 @@ func selectRegression(name string) []string {
 
 // evidenceMutations let status or the cap history claim more than the owner knows.
 var evidenceMutations = []directedMutation{
+	{selectRegression("lost reading of a silent meter"), mutation{"S15 limit moves to other readings beside a silent meter", []edit{
+		{"internal/controller/core/authority/readings.go", "a.isUnconfirmed && s.lacksReading", "false"},
+	}}},
 	{selectRegression("takeover after two meters have stopped"), mutation{"S17 successor dates a stale reading only by the latest one", []edit{
 		{readingsFile, "s.awaitsClock = true", ""},
 	}}},

@@ -35,6 +35,9 @@ var siteMutations = []directedMutation{
 	{selectSiteSequence("lost delegation of a record with a hold"), mutation{"D2 grant before the delegation is stored", []edit{
 		{siteAuthorityFile, "return c.authority.site != nil && !c.config.Draining && !c.IsDelegated()", "return false"},
 	}}},
+	{selectSiteSequence("edit before a lowered rating holds"), mutation{"S16 lowered rating frees what a site still holds", []edit{
+		{totalsDemandFile, "max(baseLoadAmps+d.getRatedAmps(), budget.HeldAmps)", "baseLoadAmps+d.getRatedAmps()"},
+	}}},
 	{selectSite, mutation{"D2 delegated record has the present limit", []edit{
 		{siteWriterFile, "LimitAmps: max(own.ceiling.LimitAmps, c.config.MaxAmps),", "LimitAmps: own.ceiling.LimitAmps,"},
 		{siteWriterFile, "min(c.usable.LimitAmps, lowest.limitAmps),", "c.usable.LimitAmps,"},

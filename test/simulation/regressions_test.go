@@ -19,6 +19,9 @@ var regressions = map[string]regression{
 	"samples of 0 A during refusals":         {sequence{Features{HasOCPP: true}, (*world).runZeroSamplesDuringRefusals}, PropertyAdmission},
 	"takeover after two meters have stopped": {sequence{Features{HasMeters: true}, (*world).runTakeoverAfterTwoStoppedMeters}, PropertyCaps},
 	"grants after a stall before a start":    {sequence{Features{HasSecondPath: true}, (*world).runGrantsAfterStall}, PropertyCaps},
+	"step back just after a start":           {sequence{Features{HasSecondPath: true}, (*world).runStepBackAfterStart}, PropertyCaps},
+	"missed jump that is undone":             {sequence{Features{HasSecondPath: true}, (*world).runCorrectionOfMissedJump}, PropertyCaps},
+	"lost reading of a silent meter":         {sequence{Features{HasMeters: true}, (*world).runLostReadingOfSilentMeter}, PropertyCaps},
 }
 
 func TestRegressions(t *testing.T) {
@@ -88,4 +91,70 @@ func (w *world) runTakeoverAfterTwoStoppedMeters() {
 	w.forceTakeover()
 	w.saveBindingCap("binding", w.computeMaxBaseLoad()[first.depotIndex][0][0]+slices.Max(shares[first.depotIndex][0][:]), 0)
 	w.runUntil(end)
+}
+
+// runStepBackAfterStart sets the clock back before the owner has released the steps of a cap. The grants that undo those steps are increases (S18).
+func (w *world) runStepBackAfterStart() {
+	const notice, stepBack = 10 * time.Second, time.Hour
+	amps, start := w.random.Int32N(6), w.now+notice
+	end := start + 10*time.Second
+	w.saveBindingCap("boundary", amps, notice)
+	w.runUntil(start + w.drawLogDuration(time.Millisecond, time.Second))
+	w.store.setClockError(-stepBack)
+	if w.drawBool(0.5) { // A successor then has the sum ceilings from under the cap, beside steps that have passed again.
+		w.runUntil(w.now + w.drawLogDuration(time.Millisecond, 100*time.Millisecond))
+		w.forceTakeover()
+		w.store.setClockError(0)
+	} else {
+		w.runUntil(w.now + time.Second)
+	}
+	for _, d := range w.devices {
+		d.cutOff(end)
+	}
+	w.saveBindingCap("binding", amps, 0)
+	w.runUntil(end)
+}
+
+// runCorrectionOfMissedJump lets steps pass by an error that all clocks share, and then corrects that error. The chargers have taken none of them (S18).
+func (w *world) runCorrectionOfMissedJump() {
+	const notice = 20 * time.Second
+	amps, end := w.random.Int32N(6), w.now+notice
+	w.saveBindingCap("boundary", amps, notice)
+	w.runUntil(w.now + 3*time.Second)
+	for _, d := range w.devices {
+		d.cutOff(end)
+	}
+	w.store.rebootWithWallClocks(notice, notice)
+	w.runUntil(w.now + 3*time.Second)
+	w.store.setClockError(0)
+	drawOne(w.scheduler, func() {}, w.forceTakeover, w.restartAllControllers)()
+	w.runUntil(w.now + 2*time.Second)
+	w.saveBindingCap("binding", amps, 0)
+	w.runUntil(end)
+}
+
+// runLostReadingOfSilentMeter loses a reading above the maximum, whose meter is silent after the restore. No limit may move to the readings of the others (S15).
+func (w *world) runLostReadingOfSilentMeter() {
+	silent := drawOne(w.scheduler, w.meters...)
+	for _, m := range w.meters {
+		m.amps = phaseAmps{}
+	}
+	w.runUntil(w.now + 5*time.Second)
+	amps := w.site.depots[silent.depotIndex].Circuits[silent.circuitIndex].MaxBaseLoadAmps + 1 + w.random.Int32N(20)
+	w.takeBackup()
+	silent.amps = phaseAmps{amps, amps, amps}
+	w.runUntil(w.now + 15*time.Second)
+	silent.amps = phaseAmps{} // The limits may now exceed the shares that the observed maximum leaves.
+	w.runUntil(w.now + 5*time.Second)
+	silent.stoppedUntil = w.now + time.Hour
+	w.restoreIncompleteBackup()
+	w.runUntil(w.now + raceDuration)
+	var sums circuitAmps
+	for _, d := range w.devices {
+		sums.add(d.slot.placement, d.commandAmps)
+	}
+	chargerAmps, ratingAmps := slices.Max(sums[silent.depotIndex][silent.circuitIndex][:]), w.site.depots[silent.depotIndex].Circuits[silent.circuitIndex].RatingAmps
+	if chargerAmps > 0 && chargerAmps+amps > ratingAmps {
+		w.oracle.reportViolation(PropertyCaps, "chargers with %d A beside a lost maximum of %d A exceed the rating of %d A", chargerAmps, amps, ratingAmps)
+	}
 }

@@ -26,6 +26,7 @@ var siteSequences = map[string]sequence{
 	"restore from before a delegation":             {Features{HasSecondPath: true}, (*world).runRestoreBeforeDelegation},
 	"failed writes around a closure":               {Features{HasOCPP: true}, (*world).runFailedWritesAroundClosure},
 	"total that is extended in an outage":          {Features{HasTotals: true}, (*world).runExtensionOfTotal},
+	"edit before a lowered rating holds":           {Features{HasTotals: true}, (*world).runEditBeforeLoweredRatingHolds},
 	"draw above max_amps under a total":            {Features{HasEdits: true}, (*world).runDrawAboveMaximumUnderTotal},
 	"overdraw without confirmations under a total": {Features{HasEdits: true}, (*world).runUnconfirmedOverdrawUnderTotal},
 	"reboot after a drain before an outage":        {Features{HasTotals: true}, (*world).runRebootAfterDrain},
@@ -408,4 +409,20 @@ func (w *world) runLostDelegationOfHold() {
 	d.cutOff(w.now + time.Hour)
 	w.restartSiteOf(0, w.now, w.now)
 	w.runUntil(w.now + raceDuration)
+}
+
+// runEditBeforeLoweredRatingHolds outdates a site's report while its chargers, which are cut off, still hold more than its new rating (S16).
+func (w *world) runEditBeforeLoweredRatingHolds() {
+	w.saveBindingCap("binding", 20+w.random.Int32N(20), 0)
+	w.runUntil(w.now + 15*time.Second)
+	end := w.now + 15*time.Second
+	w.drawSiteDevice().cutOff(end)
+	w.editTopology(func(edited *wiring) { edited.depots[0].Circuits[0].RatingAmps = 6 })
+	w.runUntil(w.now + 3*time.Second)
+	moved := w.drawSiteDevice().slot
+	w.editTopology(func(edited *wiring) {
+		_, config := findCharger(edited.depots, moved.id)
+		config.Circuit = circuitIDs[(slices.Index(circuitIDs[:], config.Circuit)+1)%circuitCount]
+	})
+	w.runUntil(end)
 }

@@ -146,6 +146,7 @@ func (a *Authority) IsAdvanceDue() bool {
 // fell, and how many of them lost a lease. Issue fails while it is due, because a grant below an
 // expired limit would pass for a cut (S5).
 func (a *Authority) Advance(now unit.Instant) (lowered []int, expiryCount int) {
+	a.caps.raised = append(a.caps.raised, a.ledger.FollowStepBack(now)...)
 	lowered, expiryCount = a.ledger.Advance(now)
 	for _, index := range lowered {
 		a.chargers[index].followReleasedSteps()

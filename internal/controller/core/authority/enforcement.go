@@ -64,6 +64,10 @@ func (a *Authority) inheritBounds(update *wire.DepotUpdate) {
 	for counter, amps := range ceilings {
 		a.ledger.SetBound(int32(counter), amps)
 		a.ledger.SetBoundWithoutSteps(int32(counter), a.writer.writtenStepFreeSums[counter])
+		// The lower ceiling rests on steps. If none has passed, the store's clock has been set back since (S18).
+		if len(stepFree) > 0 && !a.ledger.HasUnreleasedSteps(int32(counter)) {
+			a.ledger.SetBound(int32(counter), max(amps, a.writer.writtenStepFreeSums[counter]))
+		}
 	}
 	for index := range a.chargers {
 		a.ledger.SetBound(a.layout.GetChargerCounter(index), unit.Unlimited)

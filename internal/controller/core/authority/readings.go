@@ -95,6 +95,10 @@ func (a *Authority) GetStaleSum(counter int32) unit.Amps {
 // two meters fails, a grant may run to the other's end only once the sums fit without the first.
 func (c *Charger) GetReadingsEnd() unit.Instant {
 	a, s := c.authority, &c.authority.readings
+	// The restore may have lost a high reading of a meter that is silent now, and then only the predecessor's shares fit (S15).
+	if a.isUnconfirmed && s.lacksReading {
+		return unit.DistantPast
+	}
 	end, own := s.end, a.layout.GetChargerCounter(c.index)
 	// Once every meter has reported again, no limit needs a reading that a restore has lost.
 	mayUseLostReading := c.share == shareUnknown && s.lacksReading || s.mayUseDiscardedReading

@@ -34,6 +34,8 @@ type entry struct {
 	settledAt unit.Instant
 	// timedAt is no earlier than the instants from which the lease and the steps run.
 	timedAt unit.Instant
+	// passedTime is the latest time at which its steps have counted as taken. A step back of the store's clock undoes none of those.
+	passedTime unit.StoreTime
 }
 
 func (e *entry) isSuperseded() bool {
@@ -248,7 +250,7 @@ func (a *Account) getDelay(e *entry) time.Duration {
 func (a *Account) GetStanding(instant unit.Instant) (limitAmps, fallbackAmps unit.Amps) {
 	for index := range a.entries {
 		if e := &a.entries[index]; !e.isSuperseded() {
-			amps := e.applySteps(e.LimitAmps, Breakpoint{Nominal: a.clock.GetPassedTime()}, instant)
+			amps := e.applySteps(e.LimitAmps, Breakpoint{Nominal: max(a.clock.GetPassedTime(), e.passedTime)}, instant)
 			limitAmps, fallbackAmps = max(limitAmps, amps), max(fallbackAmps, min(e.FallbackAmps, amps))
 		}
 	}

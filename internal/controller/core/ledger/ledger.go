@@ -34,6 +34,8 @@ type Ledger struct {
 	mayHavePostponedShares bool
 	// advancedAt is the confirmation of the latest Advance.
 	advancedAt unit.Instant
+	// passedTime is the highest by which any step has counted as taken since the latest FollowStepBack.
+	passedTime unit.StoreTime
 	// offlineAmps has each account's part of offlineSums.
 	offlineAmps []unit.Amps
 }
@@ -130,7 +132,7 @@ func (l *Ledger) Reserve(now unit.Instant, charger int, added Reservation, stepD
 	if added.Sequence > 0 { // The anchors of a grant are confirmed (S6).
 		timedAt = min(now, l.clock.GetAnchorCutoff()-1)
 	}
-	account.entries = append(account.entries, entry{added, jumpSum, unit.DistantFuture, timedAt})
+	account.entries = append(account.entries, entry{Reservation: added, jumpSum: jumpSum, settledAt: unit.DistantFuture, timedAt: timedAt})
 	l.updateAccount(now, charger)
 }
 
@@ -166,8 +168,8 @@ func (l *Ledger) RecordLimit(now unit.Instant, charger int, sequence unit.Sequen
 	account := &l.accounts[charger]
 	for index := range account.entries {
 		if e := &account.entries[index]; e.Sequence == sequence && !e.isSuperseded() && limitAmps <= e.FallbackAmps && e.LimitAmps > e.FallbackAmps {
-			settling := entry{e.Reservation, e.jumpSum, l.getSettledAt(now, charger), e.timedAt}
-			e.LimitAmps = e.FallbackAmps
+			settling := *e
+			settling.settledAt, e.LimitAmps = l.getSettledAt(now, charger), e.FallbackAmps
 			account.entries = slices.Insert(account.entries, index, settling)
 			l.releaseSettled(now, charger, unit.DistantPast)
 			return
@@ -191,7 +193,26 @@ func (l *Ledger) releaseSettled(now unit.Instant, charger int, until unit.Instan
 
 // IsAdvanceDue reports whether Advance may change anything.
 func (l *Ledger) IsAdvanceDue() bool {
-	return l.clock.GetConfirmedAt() >= l.nextRelease || l.clock.GetPassedTime() >= l.nextNominal
+	return l.clock.GetConfirmedAt() >= l.nextRelease || l.clock.GetPassedTime() >= l.nextNominal || l.clock.GetPassedTime() < l.passedTime
+}
+
+// FollowStepBack precedes Advance. If the store's clock was set back, the steps that it had passed may never have been
+// taken (S18). So it withdraws the bounds that rest on those, and returns their counters.
+func (l *Ledger) FollowStepBack(now unit.Instant) (raised []int32) {
+	if l.clock.GetPassedTime() >= l.passedTime {
+		return nil
+	}
+	l.passedTime = l.clock.GetPassedTime()
+	for charger := range l.accounts {
+		l.updateAccount(now, charger)
+	}
+	for counter := range int32(len(l.counters)) {
+		previousAmps := l.GetBound(counter)
+		if l.SetBound(counter, max(previousAmps, l.counters[counter].stepFreeAmps)); l.GetBound(counter) > previousAmps {
+			raised = append(raised, counter)
+		}
+	}
+	return raised
 }
 
 // Advance shrinks or releases the reservations whose time had come at the latest confirmation.
@@ -270,6 +291,7 @@ func (l *Ledger) updateAccount(now unit.Instant, charger int) {
 // scheduleSteps makes Advance due at the account's next step, updates its share, and returns its exposure after those that have passed.
 func (l *Ledger) scheduleSteps(a *Account) unit.Amps {
 	passedTime, confirmedAt := l.clock.GetPassedTime(), l.clock.GetConfirmedAt()
+	l.passedTime = max(l.passedTime, passedTime)
 	schedule := func(steps []Step, delay time.Duration) {
 		for _, step := range steps {
 			a.isShareConstant = a.isShareConstant && step.From == ReadingsEnd
@@ -285,6 +307,7 @@ func (l *Ledger) scheduleSteps(a *Account) unit.Amps {
 	}
 	for index := range a.entries {
 		e := &a.entries[index]
+		e.passedTime = max(e.passedTime, passedTime.Add(-a.getDelay(e)))
 		schedule(e.Steps, a.getDelay(e))
 		schedule(a.ceiling.Steps, a.getDelay(e))
 	}

@@ -334,3 +334,17 @@ func TestDistantTotalIsUnchangedBeforeVersion6(t *testing.T) {
 	h.divideDistantTotal(90, 100, 0)
 	assert.EqualValues(t, 90, h.readTotal().Budgets[0].Amps)
 }
+
+func TestLoweredRatingFreesNothingThatASiteStillHolds(t *testing.T) {
+	h := newSiteTotalHarness(t)
+	h.divideEqually(newTotal(60))
+	depot := newRatedSiteDepot()
+	depot.Circuits[0].RatingAmps, depot.OfflinePercent = 25, new(int32(100))
+	h.requireSaved(allowLoosening(newTopologyWrite(nil, depot.CloneVT())))
+	usage := &wire.BudgetUsage{RuleId: "feeder", Version: h.readTotal().Budgets[0].Version, HeldAmps: 30}
+	h.writeAsSite(&wire.DepotWrite{BudgetReport: &wire.BudgetReport{Demand: &wire.DepotDemand{VehicleAmps: 25}, Usages: []*wire.BudgetUsage{usage}}})
+	require.Less(t, h.readTotal().Budgets[0].Amps, int32(25))
+	depot.Chargers[0].Circuit = "right"
+	h.requireSaved(allowLoosening(newTopologyWrite(nil, depot)))
+	assert.EqualValues(t, 30, h.settleSouth(100))
+}

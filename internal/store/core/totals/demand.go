@@ -49,6 +49,8 @@ type depotEstimate struct {
 	// removedAmps is the base load of a removed depot.
 	removedAmps                                          int32
 	getCeilingAmps, getSilentAmps, getSilentFallbackAmps func() int32
+	// getRatedAmps is nil unless the ceilings are those of a site.
+	getRatedAmps func() int32
 	// These two are nil before Version4.
 	getWorstCaseBaseLoad, getLowestAmps func() int32
 	getDemand                           func() *wire.DepotDemand
@@ -75,9 +77,7 @@ func (v *Divider) newDepotEstimate(d *fleet.Depot) *depotEstimate {
 		getDemand:             sync.OnceValue(func() *wire.DepotDemand { return v.estimateDemand(d) }),
 	}
 	if d.Summary != nil && v.countsSiteCeilings(d) {
-		estimate.getCeilingAmps = sync.OnceValue(func() int32 {
-			return min(d.SumRecords(getCeilingAmps), d.GetSiteBounds().GetRatedAmps()+d.SumUnlimitedAmps(nil))
-		})
+		estimate.getRatedAmps = sync.OnceValue(func() int32 { return d.GetSiteBounds().GetRatedAmps() + d.SumUnlimitedAmps(nil) })
 	}
 	if !v.Fleet.IsReplaying(migrate.SecondDivision) {
 		estimate.getWorstCaseBaseLoad = sync.OnceValue(d.ComputeWorstCaseBaseLoad)
@@ -115,8 +115,12 @@ func (d *depotEstimate) estimateBudget(budget *wire.Budget) {
 		if report := budget.OutdatedReport; report != nil { // The site may have heard of any budget since.
 			report.HeldAmps = max(report.HeldAmps, budget.Amps)
 		}
+		ceilingAmps := baseLoadAmps + d.getCeilingAmps()
+		if d.getRatedAmps != nil { // A lowered rating may not hold yet, so it frees nothing that the depot has held.
+			ceilingAmps = min(ceilingAmps, max(baseLoadAmps+d.getRatedAmps(), budget.HeldAmps))
+		}
 		if d.isOffline {
-			budget.FixedAmps = d.boundOfflineLoad(budget, baseLoadAmps+d.getCeilingAmps(), baseLoadAmps)
+			budget.FixedAmps = d.boundOfflineLoad(budget, ceilingAmps, baseLoadAmps)
 			budget.HeldAmps = max(budget.Amps, budget.FixedAmps)
 			return
 		}
@@ -125,7 +129,7 @@ func (d *depotEstimate) estimateBudget(budget *wire.Budget) {
 		if !d.isFirstDivision && budget.HeldFromUnixMicros == 0 {
 			budget.HeldAmps = budget.Amps
 		}
-		budget.HeldAmps = max(budget.HeldAmps, baseLoadAmps+d.getCeilingAmps())
+		budget.HeldAmps = max(budget.HeldAmps, ceilingAmps)
 		budget.FixedAmps = baseLoadAmps + d.getSilentAmps()
 	}
 }
