@@ -107,3 +107,8 @@ The typical change takes six to eight times its limit, and the servers use three
 - **A slow follower is a second fault.** It shows only once the majority needs it.
 - **Decide is 28 to 48 ms.** We did not divide it among the api's batches, the tunnel, the proposal and the controller's rounds.
 - **Connecting** is five times its limit, with the simulators' start included. We did not profile it.
+
+## Before the work on waits and the cold start
+
+The questions for the same 16 machines, which one machine cannot answer since it holds neither the fleet nor the hops: what do the edge machines compute while the chargers connect,
+and in which batch, commit or round does a change wait? The servers are those of 518ea461.
