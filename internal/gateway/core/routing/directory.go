@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -10,7 +11,9 @@ import (
 // the directory only tells which claims the gateway ought to have.
 type directory struct {
 	// depots is nil until the first SetDirectory.
-	depots  map[string]*wire.DepotEntry
+	depots map[string]*wire.DepotEntry
+	// entries are the values of depots, in the order of the latest message.
+	entries []*wire.DepotEntry
 	isFresh bool
 	// isOfSite is set in a site node, whose directory lacks all other depots.
 	isOfSite bool
@@ -53,25 +56,49 @@ const (
 	ownerUnreachable
 )
 
-// SetDirectory replaces the directory, and retains its depots.
+// SetDirectory replaces the directory, and retains its depots. An entry that the previous message had at the same index costs one
+// comparison, since each step of a takeover or a balancing changes few of a fleet's depots.
 func (r *Router) SetDirectory(message *wire.Directory) {
-	r.directory.depots = make(map[string]*wire.DepotEntry, len(message.Depots))
-	for _, depot := range message.Depots {
-		r.directory.depots[depot.Id] = depot
+	d := &r.directory
+	if d.depots == nil {
+		d.depots = make(map[string]*wire.DepotEntry, len(message.Depots))
 	}
-	r.directory.drainingControllers = nil
+	for depot := range listChangedEntries(d.entries, message.Depots) {
+		delete(d.depots, depot.Id)
+		r.updateOwnedEpoch(depot.Id)
+	}
+	for depot := range listChangedEntries(message.Depots, d.entries) {
+		d.depots[depot.Id] = depot
+		r.updateOwnedEpoch(depot.Id)
+	}
+	d.entries, d.drainingControllers = message.Depots, nil
 	for _, controller := range message.Controllers {
 		if controller.Draining {
-			r.directory.drainingControllers = append(r.directory.drainingControllers, controller.Name)
+			d.drainingControllers = append(d.drainingControllers, controller.Name)
 		}
 	}
 	for depotID, depotClaim := range r.claimsByDepot {
-		depotClaim.ownedEpoch = r.directory.getOwnedEpoch(depotID)
-		isDepotRemoved := r.directory.depots[depotID] == nil && message.Revision >= depotClaim.epoch
-		if isDepotRemoved && depotClaim.stream == nil {
+		if depotClaim.stream == nil && message.Revision >= depotClaim.epoch && d.depots[depotID] == nil {
 			delete(r.claimsByDepot, depotID)
 			r.removeRoutes(depotClaim)
 		}
+	}
+}
+
+// listChangedEntries yields each of entries that others does not have at the same index.
+func listChangedEntries(entries, others []*wire.DepotEntry) iter.Seq[*wire.DepotEntry] {
+	return func(yield func(*wire.DepotEntry) bool) {
+		for index, entry := range entries {
+			if (index >= len(others) || others[index] != entry) && !yield(entry) {
+				return
+			}
+		}
+	}
+}
+
+func (r *Router) updateOwnedEpoch(depotID string) {
+	if depotClaim := r.claimsByDepot[depotID]; depotClaim != nil {
+		depotClaim.ownedEpoch = r.directory.getOwnedEpoch(depotID)
 	}
 }
 
