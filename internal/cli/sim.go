@@ -88,7 +88,7 @@ func loadShard(config *sim.Config, topologyPath, shardText string, siteTexts []s
 		return err
 	}
 	config.Chargers, config.VoltagesByCharger = sim.Shard{Index: index, Count: count}.SelectChargers(fleet), map[string]int32{}
-	config.Homes = sim.AssignHomes(fleet)
+	config.Homes = sim.AssignHomes(fleet, config.Chargers)
 	sitesByDepot := map[string]sim.Site{}
 	for _, text := range siteTexts {
 		depotID, site, err := sim.ParseSite(text)

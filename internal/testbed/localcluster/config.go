@@ -112,7 +112,7 @@ func (c *Config) applyDefaults(previous layout) error {
 	if _, err := sim.GetNetworkProfile(c.Network); err != nil {
 		return err
 	}
-	chargerCount := countChargers(c.Fleet)
+	chargerCount := c.Fleet.CountChargers()
 	c.BasePort = cmp.Or(c.BasePort, previous.BasePort)
 	c.StoreCount = cmp.Or(c.StoreCount, len(previous.StorePorts), 3)
 	if c.Zones.IsEnabled() {
@@ -187,14 +187,6 @@ func (c *Config) getCount(role Role) int {
 
 func getDefaultGatewayCount(chargerCount int) int {
 	return max(2, divideRoundingUp(chargerCount, chargersPerProcess), divideRoundingUp(chargerCount, chargersPerDegradedGateway)+1)
-}
-
-func countChargers(fleet *topology.Fleet) int {
-	count := 0
-	for _, depot := range fleet.Depots {
-		count += len(depot.Chargers)
-	}
-	return count
 }
 
 func divideRoundingUp(dividend, divisor int) int {

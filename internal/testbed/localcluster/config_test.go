@@ -41,7 +41,7 @@ func TestBadCountsAreRefused(t *testing.T) {
 func TestDemoFleetIsValid(t *testing.T) {
 	fleet := NewDemoFleet()
 	require.NoError(t, fleet.Validate())
-	assert.Equal(t, 300, countChargers(fleet))
+	assert.Equal(t, 300, fleet.CountChargers())
 }
 
 func TestResumedChargersMustStayInTheirSimulator(t *testing.T) {

@@ -15,19 +15,23 @@ type Homes map[string]float64
 // AssignHomes keeps the chargers of a depot together, so that a change costs one gateway a wake-up and not all of them.
 // A depot on the boundary of a range, or larger than one, is split. Depots with similar ids often have similar
 // loads, so they are ordered by a hash.
-func AssignHomes(fleet *topology.Fleet) Homes {
+// The result has only the given chargers of fleet.
+func AssignHomes(fleet *topology.Fleet, chargers []topology.Charger) Homes {
 	depots := slices.SortedFunc(slices.Values(fleet.Depots), func(a, b topology.Depot) int {
 		return cmp.Compare(xxhash.Sum64String(a.ID), xxhash.Sum64String(b.ID))
 	})
-	var chargerIDs []string
+	homes := make(Homes, len(chargers))
+	for _, charger := range chargers {
+		homes[charger.ID] = 0
+	}
+	index, chargerCount := 0, fleet.CountChargers()
 	for _, depot := range depots {
 		for _, charger := range depot.Chargers {
-			chargerIDs = append(chargerIDs, charger.ID)
+			if _, isSelected := homes[charger.ID]; isSelected {
+				homes[charger.ID] = float64(index) / float64(chargerCount)
+			}
+			index++
 		}
-	}
-	homes := make(Homes, len(chargerIDs))
-	for index, chargerID := range chargerIDs {
-		homes[chargerID] = float64(index) / float64(len(chargerIDs))
 	}
 	return homes
 }

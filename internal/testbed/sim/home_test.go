@@ -20,7 +20,7 @@ func TestHomesBalanceGatewaysAndSplitFewDepots(t *testing.T) {
 			}
 			fleet.Depots = append(fleet.Depots, depot)
 		}
-		homes, chargerCounts, pairs := AssignHomes(&fleet), make([]int, gatewayCount), map[string]bool{}
+		homes, chargerCounts, pairs := AssignHomes(&fleet, Shard{Count: 1}.SelectChargers(&fleet)), make([]int, gatewayCount), map[string]bool{}
 		for _, depot := range fleet.Depots {
 			for _, charger := range depot.Chargers {
 				gatewayIndex := homes.selectGatewayIndex(charger.ID, 0, gatewayCount)
@@ -28,6 +28,10 @@ func TestHomesBalanceGatewaysAndSplitFewDepots(t *testing.T) {
 				pairs[fmt.Sprint(depot.ID, "@", gatewayIndex)] = true
 			}
 		}
+		shard := Shard{Index: 1, Count: 3}.SelectChargers(&fleet)
+		shardHomes := AssignHomes(&fleet, shard)
+		require.Len(t, shardHomes, len(shard))
+		require.Subset(t, homes, shardHomes)
 		for _, chargerCount := range chargerCounts {
 			require.InDelta(t, 100, chargerCount, 1)
 		}

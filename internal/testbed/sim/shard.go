@@ -23,23 +23,26 @@ func (s Shard) SelectChargers(fleet *topology.Fleet) []topology.Charger {
 	depots := slices.SortedStableFunc(slices.Values(fleet.Depots), func(a, b topology.Depot) int {
 		return cmp.Compare(len(b.Chargers), len(a.Chargers))
 	})
-	var all, selected []topology.Charger
+	var selected []topology.Charger
 	shardSizes := make([]int, min(s.Count, len(depots)+1))
 	for _, depot := range depots {
 		smallest := slices.Index(shardSizes, slices.Min(shardSizes))
 		shardSizes[smallest] += len(depot.Chargers)
-		all = append(all, depot.Chargers...)
 		if smallest == s.Index {
 			selected = append(selected, depot.Chargers...)
 		}
 	}
-	if slices.Max(shardSizes) <= len(all)*(100+maxImbalancePercent)/100/s.Count {
+	if slices.Max(shardSizes) <= fleet.CountChargers()*(100+maxImbalancePercent)/100/s.Count {
 		return selected
 	}
 	selected = nil
-	for index, charger := range all {
-		if index%s.Count == s.Index {
-			selected = append(selected, charger)
+	index := 0
+	for _, depot := range depots {
+		for _, charger := range depot.Chargers {
+			if index%s.Count == s.Index {
+				selected = append(selected, charger)
+			}
+			index++
 		}
 	}
 	return selected

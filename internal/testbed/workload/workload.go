@@ -121,11 +121,7 @@ func (w *Workload) EstimateEventRate() int {
 
 // CountChargers returns the number of chargers in the fleet.
 func (w *Workload) CountChargers() int {
-	count := 0
-	for _, depot := range w.Fleet.Depots {
-		count += len(depot.Chargers)
-	}
-	return count
+	return w.Fleet.CountChargers()
 }
 
 // Generate returns the workload that config selects.

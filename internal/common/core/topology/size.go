@@ -21,6 +21,14 @@ func (d *Depot) GetSize() int {
 	return GetDepotSize(len(d.Chargers), len(d.Circuits))
 }
 
+// CountChargers returns the number of chargers in all depots.
+func (f *Fleet) CountChargers() (count int) {
+	for index := range f.Depots {
+		count += len(f.Depots[index].Chargers)
+	}
+	return count
+}
+
 // SplitDepots divides the fleet into as few consecutive parts as MaxWriteSize allows.
 func (f *Fleet) SplitDepots() (parts [][]Depot) {
 	start, size := 0, 0

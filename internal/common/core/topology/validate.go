@@ -33,7 +33,7 @@ func (f *Fleet) Validate() error {
 		return invalid.Errorf("depots", "", "has %d depots; the limit is %d", len(f.Depots), MaxDepotCount)
 	}
 	depotIDs := make(map[string]bool, len(f.Depots))
-	depotByCharger := make(map[string]string)
+	depotByCharger := make(map[string]string, f.CountChargers())
 	var errs invalid.List
 	for index := range f.Depots {
 		depot := &f.Depots[index]
