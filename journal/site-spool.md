@@ -50,9 +50,31 @@ It also added a repeated report's base loads again. It now keeps the last number
 A session at 300 Wh that is followed by another at 400 Wh looks like one, until the late end at 2,500 Wh arrives. Its record is then split.
 In 500 random orders of up to 8 owners' reports, with repetitions, every session has its exact energy.
 
+## A restart during an outage
+
+A site that starts without the store has no epoch, and used to collect nothing. On real processes, three chargers each served one vehicle before the restart and four after it.
+The firmware that keeps one ended session had 2 of its 5 sessions recorded, and the firmware without session ids had 1. Each had 2 of its 10 events, and the OCPP charger had 4.
+
+| Option | Verdict |
+|---|---|
+| Save the reconciler's input, and run a reconciler that may not grant | One wrong condition would let a second owner grant (D8). |
+| Save the chargers' statuses, and replay them into the next epoch | If another owner has served the depot meanwhile, old states would follow newer ones under the highest epoch. |
+| Give reports without an epoch an order of their own in the store | A new format, for what late reports already do. |
+| **Continue the reports of the previous epoch** | Chosen. The store needs no change. |
+
+The spool has a `ReportingState`: the two epochs, the labels and time zone, the bound native devices, the vehicles and the tariff. It is saved in the same Pebble batch as the reports.
+The `observer` runs the owner's collector and tracker on the statuses of chargers that no claim lists. It has no ledger and no path to a charger.
+The gateway still closes those connections, so that a charger can find a central gateway. Each reconnect, 2 to 4 s later, brings a `Status`.
+
+The store ignores a report whose number it has seen, and the disk may lag behind what was sent. So the numbers start at the observer's start in Unix microseconds, and no counter is saved.
+A clock that has lost its time starts at the latest date in the spool.
+
+An OCPP charger is refused and keeps its queue, so it lost no energy. It lost events also without a restart, because it sends several sessions between two rounds of the tracker.
+The collector now lists the sessions whose ends it has seen, and the tracker reports those that no round has had.
+
 ## What remains
 
 - The changes of the last 2 s before a crash, as at any takeover.
 - If another owner reports first, the spooled events of what it has reported become a `gap`.
-- A site that has restarted during an outage has no epoch, so it collects nothing until it reaches the store. Its chargers then repeat their last sessions and their registers, and the events between are reported as their net change.
-  Collecting without an epoch would need the depot's topology and bindings on the site's disk, and reports that no epoch orders. No server can recover a session that the firmware itself has forgotten.
+- While the process is down, a native charger is as cut off. A session that begins and ends in that time has its energy if the firmware still lists it, and no events.
+- A machine that boots with a wrong clock and without NTP dates its readings wrongly until it reaches the store. Their amounts are right.

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/planning"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/accounting"
@@ -41,6 +42,13 @@ type RecordStore interface {
 	QueryEnergy(context.Context, *wire.EnergyQuery) (*wire.EnergyPage, error)
 }
 
+// SiteRecordStore is the RecordStore of a site node.
+type SiteRecordStore interface {
+	RecordStore
+	// SaveReportingState takes each change before the reports that depend on it, and retains it.
+	SaveReportingState(*wire.ReportingState)
+}
+
 // recordReporter saves the depots' readings and events in the record store. No step waits for it.
 type recordReporter struct {
 	controller *Controller
@@ -62,6 +70,9 @@ type epochReports struct {
 	followsOutage bool
 	// peakDueAt is the instant of the next query of the peak. The query sets it too.
 	peakDueAt atomic.Int64
+	// savedState is a site's latest, without its date and its planning. That is from savedItems.
+	savedState *wire.ReportingState
+	savedItems *planning.Depot
 }
 
 func (e *epochReports) isSending() bool {
@@ -119,18 +130,35 @@ func (r *recordReporter) collectReports(ctx context.Context, d *depot, mode acco
 		r.controller.stepDepot(d)
 		r.controller.flushOutput()
 	}
+	var state *wire.ReportingState
+	var items *planning.Depot
 	d.useReconciler(func(current *reconciler.Reconciler) {
+		if r.controller.site != nil {
+			state, items = current.BuildReportingState(r.controller.readInstant())
+		}
 		energy = r.collectEnergy(current, mode)
 		header, capView = current.ObserveStates(r.controller.readInstant(), &epoch.tracker)
 		if now := r.controller.readInstant(); mode == accounting.Periodic && int64(now) >= epoch.peakDueAt.Load() {
 			r.queryPeak(ctx, d, epoch, current.BuildPeakQuery(now))
 		}
 	})
+	if state != nil {
+		r.saveState(epoch, state, items)
+	}
 	if capView != nil {
 		_ = r.observeCaps(&epoch.tracker, unit.StoreTime(header.UnixMicros), capView) // The panic is logged.
 	}
 	if epoch.header = cmp.Or(header, epoch.header); mode != accounting.Deferred {
 		r.sendReports(ctx, d, energy, epoch.takeEvents(mode), func() {})
+	}
+}
+
+// saveState does nothing if only the date of state has changed.
+func (r *recordReporter) saveState(epoch *epochReports, state *wire.ReportingState, items *planning.Depot) {
+	undated := &wire.ReportingState{EventEpoch: state.EventEpoch, EnergyEpoch: state.EnergyEpoch, Context: state.Context, Chargers: state.Chargers}
+	if items != epoch.savedItems || !undated.EqualVT(epoch.savedState) {
+		epoch.savedState, epoch.savedItems, state.Planning = undated, items, items.EncodeAccountingItems()
+		r.controller.site.records.SaveReportingState(state)
 	}
 }
 

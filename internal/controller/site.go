@@ -11,6 +11,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
 )
 
@@ -44,6 +45,8 @@ var sitePeriods = periods{busyConfirmationPeriod, wire.SiteSilenceTimeout, 500 *
 // siteState is what only the controller within a site node has.
 type siteState struct {
 	identity *wire.Site
+	// records is set by RunSite.
+	records SiteRecordStore
 	// bootOrigin is the boot clock's reading at the controller's start.
 	bootOrigin time.Duration
 	// storeClockOrigin is the store's time, in Unix microseconds, at the controller's start. It is 0 before the first confirmation.
@@ -71,7 +74,8 @@ func NewSite(config Config, store sessionOpener, identity *wire.Site) *Controlle
 }
 
 // RunSite serves until ctx ends, and then closes its delegation if the store answers in time.
-func (c *Controller) RunSite(ctx context.Context, store *storeclient.Client, records RecordStore) {
+func (c *Controller) RunSite(ctx context.Context, store *storeclient.Client, records SiteRecordStore) {
+	c.site.records = records
 	_ = c.run(ctx, store, records, nil) // Only a listener can fail.
 }
 
@@ -164,6 +168,17 @@ func (s *siteState) recordStoreClock(reading *wire.ClockReading, startedAt, now 
 		s.excessUncertainty.Store(int64(max((now-startedAt)/2-toleratedClockUncertainty, 0)))
 		s.storeClockOrigin.Store(reading.UnixMicros - ((startedAt + now) / 2).Microseconds())
 	}
+}
+
+// ReadInstant returns the site's boot clock.
+func (c *Controller) ReadInstant() unit.Instant {
+	return c.readInstant()
+}
+
+// IsOffline reports whether the store has confirmed nothing since the start, or for wire.SiteSilenceTimeout. It takes no depot's lock.
+func (c *Controller) IsOffline() bool {
+	minAge := min(c.readClock(), wire.SiteSilenceTimeout)
+	return c.session.getConfirmationAge() >= minAge
 }
 
 // ReadStoreClock continues the store's latest reading with the site's boot clock. It returns 0 before the first one.

@@ -65,6 +65,8 @@ type Config struct {
 	// OpenLocalRelay is set within a site node. It opens a stream to the controller in the same process, which
 	// ends with ctx. Such a gateway dials no controller, and offers no standby sessions.
 	OpenLocalRelay func(ctx context.Context) RelayTransport
+	// ObserveUnclaimedStatus may be nil. It is called with the gateway locked.
+	ObserveUnclaimedStatus routing.StatusObserver
 }
 
 type gateway struct {
@@ -125,6 +127,7 @@ func Run(ctx context.Context, config Config) error {
 	if g.openLocalRelay = config.OpenLocalRelay; g.openLocalRelay != nil {
 		g.router.SetSite()
 	}
+	g.router.SetUnclaimedObserver(config.ObserveUnclaimedStatus)
 	if g.standby, err = listenForStandby(g, config.Listener, config.FailureDomain); err != nil {
 		return err
 	}

@@ -33,7 +33,7 @@ const (
 // Config configures Run. Both roles have the same Node, whose credentials are a site's.
 type Config struct {
 	Controller controller.Config
-	// Gateway.Directory and Gateway.OpenLocalRelay are set by Run.
+	// Gateway.Directory, Gateway.OpenLocalRelay and Gateway.ObserveUnclaimedStatus are set by Run.
 	Gateway gateway.Config
 	Store   *storeclient.Client
 	// Lock must be held until the process exits.
@@ -62,7 +62,10 @@ func Run(ctx context.Context, config Config) error {
 	var roles sync.WaitGroup
 	defer roles.Wait()
 	defer stop()
-	roles.Go(func() { s.controller.RunSite(ctx, config.Store, reports) })
+	observed := &observation{Spool: reports, logger: localNode.Logger, readClock: s.controller.ReadInstant, isOffline: s.controller.IsOffline}
+	roles.Go(func() { observed.run(ctx) })
+	roles.Go(func() { s.controller.RunSite(ctx, config.Store, observed) })
+	config.Gateway.ObserveUnclaimedStatus = observed.handleStatus
 	config.Gateway.Directory, config.Gateway.OpenLocalRelay = localDirectory{s}, s.openRelay
 	return gateway.Run(ctx, config.Gateway)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/veltra-depots/ampgrant/internal/common/pebbleguard"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/site/core/backlog"
 )
 
@@ -20,6 +21,8 @@ const (
 
 	// A key is the entry's number, big-endian, and then 1 if it starts a batch, or 0.
 	numberBytes = 8
+	// stateKey has a wire.ReportingState. It follows all entries.
+	stateKey = "\xffstate"
 	// corruptSuffix names the directory of a database that could not be read.
 	corruptSuffix = ".corrupt"
 )
@@ -35,6 +38,8 @@ type disk struct {
 	// The database has the entries from firstIndex and before endIndex.
 	firstIndex, endIndex int64
 	wasCorrupt           bool
+	// inheritedState is nil unless an earlier process has saved one.
+	inheritedState *wire.ReportingState
 }
 
 // open returns the entries of earlier processes. It replaces a database that is corrupt, and may be repeated after an error.
@@ -78,12 +83,19 @@ func (d *disk) readEntries() (entries []backlog.Entry, err error) {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, iterator.Close()) }()
-	d.restoredNumbers = nil
+	d.restoredNumbers, d.inheritedState = nil, nil
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
 		key := iterator.Key()
 		value, err := iterator.ValueAndErr()
 		if err != nil {
 			return nil, err
+		}
+		if string(key) == stateKey {
+			d.inheritedState = &wire.ReportingState{}
+			if err := d.inheritedState.UnmarshalVT(value); err != nil {
+				return nil, fmt.Errorf("the reporting state: %w", err)
+			}
+			continue
 		}
 		if len(key) != numberBytes+1 || backlog.DecodeReport(value) == nil {
 			return nil, fmt.Errorf("the entry with the key %x is no report", key)
@@ -107,7 +119,7 @@ func (d *disk) buildKey(index int64) []byte {
 // applyChange returns once the change is durable. It blocks for as long as the disk fails.
 func (d *disk) applyChange(change backlog.Change) error {
 	deletedEnd := min(change.FirstIndex, d.endIndex)
-	if deletedEnd <= d.firstIndex && len(change.Added) == 0 {
+	if deletedEnd <= d.firstIndex && len(change.Added) == 0 && change.State == nil {
 		return nil
 	}
 	if usage, err := d.config.FileSystem.GetDiskUsage(d.config.Directory); err == nil && usage.AvailBytes < minFreeBytes {
@@ -118,6 +130,10 @@ func (d *disk) applyChange(change backlog.Change) error {
 	var err error
 	if deletedEnd > d.firstIndex {
 		err = batch.DeleteRange(d.buildKey(d.firstIndex), d.buildKey(deletedEnd), nil)
+	}
+	if change.State != nil {
+		encoded, _ := change.State.MarshalVT() // No field can fail.
+		err = errors.Join(err, batch.Set([]byte(stateKey), encoded, nil))
 	}
 	for position, entry := range change.Added {
 		key := append(d.buildKey(change.EndIndex-int64(len(change.Added)-position)), 0)

@@ -41,7 +41,7 @@ type Config struct {
 	Registry prometheus.Registerer
 }
 
-// Spool is a controller.RecordStore whose reports return at once. It is safe for concurrent use.
+// Spool is a controller.SiteRecordStore whose reports return at once. It is safe for concurrent use.
 type Spool struct {
 	config     Config
 	stop       context.CancelFunc
@@ -49,6 +49,9 @@ type Spool struct {
 	// sendSignal and saveSignal have capacity 1. The other channels are closed when their goroutine has reached that state.
 	sendSignal, saveSignal                 chan struct{}
 	restored, senderStopped, writerStopped chan struct{}
+	// These two are valid once restored is closed.
+	inheritedState   *wire.ReportingState
+	latestUnixMicros int64
 
 	mutex sync.Mutex
 	queue backlog.Queue
@@ -100,6 +103,28 @@ func (s *Spool) ReportEvents(_ context.Context, report *wire.EventReport) error 
 // QueryEnergy asks the store.
 func (s *Spool) QueryEnergy(ctx context.Context, query *wire.EnergyQuery) (*wire.EnergyPage, error) {
 	return s.config.Store.QueryEnergy(ctx, query)
+}
+
+// SaveReportingState does not wait for the disk.
+func (s *Spool) SaveReportingState(state *wire.ReportingState) {
+	s.changeQueue(func(queue *backlog.Queue) { queue.SetState(state) })
+}
+
+// WaitForInheritedState returns what an earlier process has saved, and the latest date on the disk. It returns nil without one, or if ctx ends.
+func (s *Spool) WaitForInheritedState(ctx context.Context) (state *wire.ReportingState, latestUnixMicros int64) {
+	select {
+	case <-s.restored:
+		return s.inheritedState, s.latestUnixMicros
+	case <-ctx.Done():
+		return nil, 0
+	}
+}
+
+// AppendInherited is backlog.Queue.AppendInherited. It follows WaitForInheritedState.
+func (s *Spool) AppendInherited(report *wire.RecordCommand, isFinal bool) (isAccepted bool) {
+	s.changeQueue(func(queue *backlog.Queue) { isAccepted = queue.AppendInherited(report, isFinal) })
+	wait.Notify(s.sendSignal)
+	return isAccepted
 }
 
 func (s *Spool) appendReport(report *wire.RecordCommand) (err error) {
@@ -184,7 +209,10 @@ func (s *Spool) runWriter(ctx context.Context) {
 		}
 	}
 	defer d.close()
-	s.changeQueue(func(queue *backlog.Queue) { queue.Restore(entries, d.wasCorrupt) })
+	s.changeQueue(func(queue *backlog.Queue) {
+		s.latestUnixMicros = max(queue.Restore(entries, d.wasCorrupt), d.inheritedState.GetUnixMicros())
+	})
+	s.inheritedState = d.inheritedState
 	close(s.restored)
 	wait.Notify(s.sendSignal)
 	var retry <-chan time.Time

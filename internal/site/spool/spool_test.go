@@ -195,3 +195,21 @@ func TestCorruptSpoolBecomesAGap(t *testing.T) {
 	assert.Equal(t, []uint64{0, 2}, store.listInstances())
 	assert.DirExists(t, directory+corruptSuffix)
 }
+
+func TestReportingStateOutlastsItsReports(t *testing.T) {
+	t.Parallel()
+	fileSystem, saved := vfs.NewMem(), &wire.ReportingState{DepotId: "north", EventEpoch: 1, UnixMicros: 5}
+	s, _ := openSpool(fileSystem, "spool", false)
+	s.SaveReportingState(saved)
+	require.NoError(t, s.ReportEvents(t.Context(), &wire.EventReport{Epoch: 1, Number: 1, UnixMicros: 9}))
+	waitUntilSaved(t, s)
+	stopSpool(s)
+	for _, expectedUnixMicros := range []int64{9, 5} {
+		s, _ = openSpool(fileSystem, "spool", true)
+		state, latestUnixMicros := s.WaitForInheritedState(t.Context())
+		assert.True(t, saved.EqualVT(state))
+		assert.Equal(t, expectedUnixMicros, latestUnixMicros)
+		waitUntil(t, func() bool { return s.getUsage().SizeBytes == 0 })
+		stopSpool(s)
+	}
+}

@@ -169,3 +169,18 @@ func (d *Depot) GetTariff() *wire.Tariff {
 	}
 	return d.tariff
 }
+
+// EncodeAccountingItems returns an update with the items that price a session and name its vehicle.
+func (d *Depot) EncodeAccountingItems() *wire.PlanningUpdate {
+	if d == nil {
+		return nil
+	}
+	update := &wire.PlanningUpdate{ReplacesItems: true, TagKey: d.tagKey}
+	for _, vehicle := range d.vehicles.Items() {
+		update.PutItems = append(update.PutItems, &wire.PlanningItem{Vehicle: vehicle})
+	}
+	if d.tariff != nil {
+		update.PutItems = append(update.PutItems, &wire.PlanningItem{Tariff: d.tariff})
+	}
+	return update
+}

@@ -23,6 +23,8 @@ type Collector struct {
 	chargers []charger
 	// removed has the unreported readings of ended handles, oldest first.
 	removed []removedChargers
+	// endedSessions is by Charger.Handle.
+	endedSessions map[int][]EndedSession
 	// origin is the store's time at the instant 0, as of the latest call of Collect.
 	origin unit.StoreTime
 	// hasBoundary is set while the start or end of a session has not been reported.
@@ -69,6 +71,7 @@ func (c *Collector) RemoveCharger(handle int, epoch uint64) {
 	}
 	removed := c.chargers[handle]
 	c.chargers[handle] = charger{}
+	delete(c.endedSessions, handle)
 	if !slices.ContainsFunc(removed.connectors, func(target connector) bool { return target.needsReport || len(target.queued) > 0 }) {
 		return
 	}
@@ -98,7 +101,7 @@ func (c *Collector) RecordStatus(now unit.Instant, source Charger, status *charg
 		if reported.Id >= 1 && reported.Id <= maxConnectorCount {
 			at, target := statusTime{now, status.Clock}, sender.getConnector(uint32(reported.Id))
 			// An OCPP charger queues its transactions while it is cut off.
-			if c.recordConnector(at, target, reported, findVehicle); status.Ocpp == nil && reported.Session == nil && reported.RegisterWh != nil {
+			if c.recordConnector(at, source.Handle, target, reported, findVehicle); status.Ocpp == nil && reported.Session == nil && reported.RegisterWh != nil {
 				c.recordIdleRegister(at, target, reported)
 			}
 		}
@@ -130,7 +133,7 @@ func (t statusTime) convert(clock int64, defaultInstant unit.Instant) unit.Insta
 	return t.receivedAt.Add(-time.Duration(ageMicros) * time.Microsecond)
 }
 
-func (c *Collector) recordConnector(at statusTime, target *connector, reported *chargerpb.Connector, findVehicle func(key []byte) string) {
+func (c *Collector) recordConnector(at statusTime, handle int, target *connector, reported *chargerpb.Connector, findVehicle func(key []byte) string) {
 	newReading := func(session *chargerpb.Session, takenAt int64) reading {
 		return reading{
 			sessionID: session.Id, start: at.convert(session.StartedAt, unit.DistantPast), takenAt: at.convert(takenAt, at.receivedAt),
@@ -150,8 +153,10 @@ func (c *Collector) recordConnector(at statusTime, target *connector, reported *
 			end := newReading(session, session.EndedAt)
 			end.hasEnded, target.endedID, target.endedWh, target.isEndedIncomplete = true, session.Id, session.EnergyWh, session.LacksFinalReading
 			c.addReading(target, end)
+			c.noteEnd(handle, target, end)
 		}
 	}
+	target.wasReported = true
 	if session := reported.Session; session.GetId() != 0 && session.Id != target.endedID {
 		next := newReading(session, session.SampledAt)
 		if !next.hasRegister && !reported.HasStartRegisters && reported.RegisterWh != nil && reported.RegisterSampledAt == session.SampledAt {

@@ -37,6 +37,10 @@ type connector struct {
 	endedID           uint64
 	endedWh           int64
 	isEndedIncomplete bool
+	// wasReported is set after the first report of the connector. The other two are of the latest end that any report has had.
+	wasReported bool
+	newestEndID uint64
+	newestEndAt unit.Instant
 }
 
 func (c *Collector) getIntervalStart(instant unit.Instant) int64 {

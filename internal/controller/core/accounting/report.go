@@ -45,6 +45,11 @@ type Sample struct {
 	DepotHash uint32
 }
 
+// SetOrigin takes the store's time at the instant 0, for the readings before the first call of Collect.
+func (c *Collector) SetOrigin(origin unit.StoreTime) {
+	c.origin = origin
+}
+
 func (c *Collector) convertInstant(instant unit.Instant) int64 {
 	return int64(c.origin.Add(time.Duration(instant)))
 }
@@ -88,12 +93,12 @@ func (c *Collector) HasBacklog() bool {
 	return c.hasBacklog
 }
 
-// AddPrices gives a report with readings the prices of the last priceDuration. tariff may be nil.
-func AddPrices(report *wire.EnergyReport, tariff *wire.Tariff, location *time.Location) {
+// AddPrices gives a report with readings the prices of the last priceDuration. items may be nil.
+func AddPrices(report *wire.EnergyReport, items *planning.Depot, location *time.Location) {
 	if len(report.Connectors) == 0 {
 		return
 	}
-	end := time.UnixMicro(report.UnixMicros)
+	end, tariff := time.UnixMicro(report.UnixMicros), items.GetTariff()
 	report.Currency = tariff.GetCurrency()
 	for _, price := range planning.ListPrices(tariff, end.Add(-priceDuration), end, location) {
 		report.Prices = append(report.Prices, &wire.EnergyPrice{Start: price.Start.UnixMicro(), End: price.End.UnixMicro(), PricePerKwh: float64(price.MicrosPerKWh) / 1e6})

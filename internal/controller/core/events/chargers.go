@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/accounting"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/connectors"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -21,14 +22,19 @@ type connectorStates struct {
 	id uint32
 	// isReported is false for the one connector that firmware without such reports is taken to have.
 	isReported, isPlugged, isFaulted bool
-	sessionID                        uint64
+	// sessionID is 0 without a session, and latestSessionID then that of the last one.
+	sessionID, latestSessionID uint64
 }
 
 // Charger is the present condition of a charger that has answered this owner.
 type Charger struct {
 	// Fault is empty unless the charger as a whole has one.
-	Fault      string
-	Connectors connectors.Reports
+	Fault string
+	// IsFaultUnknown keeps the state of that fault, which only an owner can judge.
+	IsFaultUnknown bool
+	Connectors     connectors.Reports
+	// EndedSessions has those since the previous round.
+	EndedSessions []accounting.EndedSession
 	// HasDemand stands for Connectors if that is empty.
 	HasDemand bool
 	// AwaitsConnectors is set while a charger that reports connectors has not listed any to this owner.
@@ -56,7 +62,7 @@ func (t *Tracker) SetLayout(storeTime unit.StoreTime, depot *layout.Layout) {
 // ObserveCharger reports the states that have changed, and the first time all of them. A charger that a round leaves out keeps its states.
 func (t *Tracker) ObserveCharger(storeTime unit.StoreTime, index int, charger Charger, findVehicleID func(vehicleKey []byte) string) {
 	known, id := &t.chargers[index], t.layout.Chargers[index].ID
-	if isFaulted := charger.Fault != ""; len(known.connectors) == 0 && !charger.AwaitsConnectors || isFaulted != known.isFaulted {
+	if isFaulted := charger.Fault != ""; !charger.IsFaultUnknown && (len(known.connectors) == 0 && !charger.AwaitsConnectors || isFaulted != known.isFaulted) {
 		known.isFaulted = isFaulted
 		t.queueState(wire.DepotEvent_KIND_FAULT, storeTime, Subject{ID: id}, newState("faulted", isFaulted, 0)).Text = charger.Fault
 	}
@@ -66,12 +72,16 @@ func (t *Tracker) ObserveCharger(storeTime unit.StoreTime, index int, charger Ch
 	current := make([]connectorStates, 0, 4)
 	for _, reported := range charger.Connectors {
 		isFaulted := reported.State == chargerpb.ConnectorState_CONNECTOR_STATE_FAULTED
-		current = append(current, connectorStates{uint32(reported.Id), true, reported.Session != nil, isFaulted, reported.Session.GetId()})
+		states := connectorStates{uint32(reported.Id), true, reported.Session != nil, isFaulted, reported.Session.GetId(), reported.Session.GetId()}
+		if previous := findConnector(known.connectors, states.id); previous != nil && states.sessionID == 0 {
+			states.latestSessionID = previous.latestSessionID
+		}
+		current = append(current, states)
 	}
 	if len(current) == 0 {
 		current = append(current, connectorStates{id: 1, isPlugged: charger.HasDemand})
 	}
-	if slices.Equal(current, known.connectors) {
+	if slices.Equal(current, known.connectors) && len(charger.EndedSessions) == 0 {
 		return
 	}
 	for position, states := range current {
@@ -80,7 +90,8 @@ func (t *Tracker) ObserveCharger(storeTime unit.StoreTime, index int, charger Ch
 			reported = charger.Connectors[position].Connector
 		}
 		subject, previous := Subject{ID: id, ConnectorID: states.id}, findConnector(known.connectors, states.id)
-		if previous == nil || previous.isPlugged != states.isPlugged || previous.sessionID != states.sessionID {
+		hasMissedSession := t.queueMissedSessions(storeTime, subject, previous, states, charger.EndedSessions)
+		if hasMissedSession || previous == nil || previous.isPlugged != states.isPlugged || previous.sessionID != states.sessionID {
 			event := t.queueState(wire.DepotEvent_KIND_PLUG, storeTime, subject, newState("plugged", states.isPlugged, states.sessionID))
 			event.VehicleId = findVehicleID(reported.GetSession().GetVehicleKey())
 		}
@@ -90,6 +101,26 @@ func (t *Tracker) ObserveCharger(storeTime unit.StoreTime, index int, charger Ch
 	}
 	t.endConnectors(storeTime, id, known.connectors, current)
 	known.connectors = append(known.connectors[:0], current...)
+}
+
+// queueMissedSessions reports the arrivals of the sessions that no round has seen. The store ends each at the next state. previous may be nil.
+func (t *Tracker) queueMissedSessions(storeTime unit.StoreTime, subject Subject, previous *connectorStates, current connectorStates, ended []accounting.EndedSession) (hasAny bool) {
+	var knownID uint64
+	if previous != nil {
+		knownID = previous.latestSessionID
+	}
+	if knownID != 0 && knownID == current.sessionID { // An earlier session would repeat the arrival of this one.
+		return false
+	}
+	isKnown := func(session accounting.EndedSession) bool {
+		return session.ConnectorID == subject.ConnectorID && session.ID == knownID
+	}
+	for _, session := range ended[slices.IndexFunc(ended, isKnown)+1:] {
+		if session.ConnectorID == subject.ConnectorID && session.ID != current.sessionID {
+			t.queueState(wire.DepotEvent_KIND_PLUG, storeTime, subject, newState("plugged", true, session.ID)).VehicleId, hasAny = session.VehicleID, true
+		}
+	}
+	return hasAny
 }
 
 // endConnectors returns those of previous that current lacks to their normal states.

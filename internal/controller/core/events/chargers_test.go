@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/accounting"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/connectors"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
@@ -63,4 +64,32 @@ func TestChargerKeepsItsStatesUntilItListsItsConnectors(t *testing.T) {
 		tracker.ObserveCharger(1, 0, Charger{Fault: "refuses", AwaitsConnectors: true}, nil)
 	}
 	assert.Equal(t, []string{"KIND_FAULT a=faulted"}, takeStates(&tracker))
+}
+
+func TestSessionsBetweenTwoRoundsAreReportedOnce(t *testing.T) {
+	var tracker Tracker
+	tracker.SetLayout(1, newLayout("a"))
+	listPlugs := func(runningID uint64, endedIDs ...uint64) (sessionIDs []uint64) {
+		reported := &chargerpb.Connector{Id: 1}
+		if runningID != 0 {
+			reported.Session = &chargerpb.Session{Id: runningID}
+		}
+		charger := Charger{Connectors: connectors.Reports{{Connector: reported}}}
+		for _, id := range endedIDs {
+			charger.EndedSessions = append(charger.EndedSessions, accounting.EndedSession{ConnectorID: 1, ID: id})
+		}
+		tracker.ObserveCharger(1, 0, charger, func([]byte) string { return "" })
+		for _, event := range tracker.TakeReport().GetEvents() {
+			if event.Kind == wire.DepotEvent_KIND_PLUG {
+				sessionIDs = append(sessionIDs, event.Instance)
+			}
+		}
+		return sessionIDs
+	}
+	assert.Equal(t, []uint64{1, 2}, listPlugs(2, 1))
+	assert.Equal(t, []uint64{3, 4, 5}, listPlugs(5, 2, 3, 4))
+	assert.Equal(t, []uint64{0}, listPlugs(0))
+	assert.Empty(t, listPlugs(0, 5), "the end of a session may be listed after its vehicle has left")
+	assert.Equal(t, []uint64{6, 0}, listPlugs(0, 6))
+	assert.Empty(t, listPlugs(0))
 }

@@ -55,10 +55,31 @@ func (r *Reconciler) CollectEnergy(now unit.Instant, mode accounting.Mode) *wire
 	report := r.energy.Collect(sample, mode)
 	if report != nil {
 		report.DepotId, report.Epoch = r.depotID, cmp.Or(report.Epoch, r.GetClaim().Epoch)
-		report.Context = &wire.DepotContext{TimeZone: cmp.Or(r.schedule.timeZone, "UTC"), Labels: r.labels}
-		accounting.AddPrices(report, r.charging.items.GetTariff(), r.getLocation())
+		report.Context = r.buildContext()
+		accounting.AddPrices(report, r.charging.items, r.getLocation())
 	}
 	return report
+}
+
+func (r *Reconciler) buildContext() *wire.DepotContext {
+	return &wire.DepotContext{TimeZone: cmp.Or(r.schedule.timeZone, "UTC"), Labels: r.labels}
+}
+
+// BuildReportingState returns nil before the first confirmation. It leaves Planning to the caller, which can build it from items without the depot's lock.
+func (r *Reconciler) BuildReportingState(now unit.Instant) (state *wire.ReportingState, items *planning.Depot) {
+	if r.failure != nil || !r.clock.IsKnown() {
+		return nil, nil
+	}
+	state = &wire.ReportingState{
+		DepotId: r.depotID, EventEpoch: uint64(r.epoch), EnergyEpoch: r.GetClaim().Epoch, UnixMicros: int64(r.clock.GetNominalStoreTime(now)), Context: r.buildContext(),
+	}
+	for index := range r.layout.Chargers {
+		config, deviceID := &r.layout.Chargers[index], r.authority.GetCharger(index).GetStoredDeviceID()
+		if config.OCPP == nil && !config.IsForeign && deviceID != nil {
+			state.Chargers = append(state.Chargers, &wire.ReportingCharger{Id: config.ID, DeviceId: deviceID, MaxWatts: config.GetMaxWatts(r.layout.Voltage)})
+		}
+	}
+	return state, r.charging.items
 }
 
 // HasEnergyBacklog reports whether the latest result of CollectEnergy has left readings that are due.

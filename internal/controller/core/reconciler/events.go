@@ -44,6 +44,7 @@ func (r *Reconciler) ObserveStates(now unit.Instant, tracker *events.Tracker) (h
 		if progress := r.chargers[index].progress; progress.Authority.IsFenced() {
 			charger := events.Charger{Connectors: progress.Connectors, HasDemand: progress.Demand.MaxAmps > 0 && !progress.Demand.IsDoubtful}
 			charger.AwaitsConnectors = r.layout.Chargers[index].OCPP != nil && len(progress.Connectors) == 0
+			charger.EndedSessions = r.energy.TakeEndedSessions(int(r.chargers[index].handle))
 			if summary.FaultyCount > 0 {
 				charger.Fault = r.describeOwnFault(index)
 			}

@@ -192,6 +192,17 @@ func (r *Router) handleStatus(c *connection, status *chargerpb.Status) {
 	if c.stream != nil && c.stream.markChanged(c, lane) {
 		r.counters.SupersededStatuses++
 	}
+	if c.owner == nil && r.observeUnclaimed != nil {
+		r.observeUnclaimed(c.chargerID, c.deviceID, c.status)
+	}
+}
+
+// StatusObserver may retain status, and must not modify it.
+type StatusObserver func(chargerID string, deviceID []byte, status *chargerpb.Status)
+
+// SetUnclaimedObserver gives observe each Status of a charger that no claim lists.
+func (r *Router) SetUnclaimedObserver(observe StatusObserver) {
+	r.observeUnclaimed = observe
 }
 
 // selectUplinkLane lets the answer to a safety cut overtake the attachments of a storm.

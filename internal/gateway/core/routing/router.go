@@ -68,6 +68,8 @@ type Router struct {
 	// now is the time of the latest Tick. It timestamps all other events.
 	now       time.Duration
 	directory directory
+	// observeUnclaimed may be nil.
+	observeUnclaimed StatusObserver
 
 	streams         []*Stream
 	claimsByDepot   map[string]*listing

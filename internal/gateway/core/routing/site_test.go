@@ -8,6 +8,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 var delegatedNorth = &wire.DepotEntry{Id: "north", Owner: "site-north", Epoch: 6, IsDelegated: true}
@@ -79,4 +80,15 @@ func TestSiteSendsAChargerOfAnotherDepotToTheCentralGateways(t *testing.T) {
 	h.advanceTime(routing.UnclaimedTimeout + 2*sweepSlack)
 
 	require.EqualValues(t, 1, h.GetCounters().Closes[routing.ReasonSiteOwned])
+}
+
+func TestObserverGetsOnlyTheStatusesOfUnclaimedChargers(t *testing.T) {
+	h := newHarness(t)
+	var observedIDs []string
+	h.SetUnclaimedObserver(func(chargerID string, _ []byte, _ *chargerpb.Status) { observedIDs = append(observedIDs, chargerID) })
+	h.sendClaim(h.openStream(), "north", 5, "claimed")
+	for _, chargerID := range []string{"claimed", "unclaimed"} {
+		h.HandleFrame(h.connectCharger(chargerID), newStatus(1, 1))
+	}
+	require.Equal(t, []string{"unclaimed"}, observedIDs)
 }

@@ -28,9 +28,11 @@ type Queue struct {
 	nextIndex int64
 	// unsaved has the entries before nextIndex that are neither on disk nor in the store.
 	unsaved []Entry
+	// unsavedState is nil if the disk has the latest.
+	unsavedState *wire.ReportingState
 	// hasGap is set from a loss of entries until the next report of events.
 	hasGap bool
-	// nowUnixMicros is the date of the latest report of this process, or 0.
+	// nowUnixMicros is the date of the latest report that Append has taken, or 0.
 	nowUnixMicros int64
 }
 
@@ -39,41 +41,59 @@ func (q *Queue) Append(report *wire.RecordCommand) (isAccepted bool) {
 	next := getHeader(report)
 	q.nowUnixMicros = next.unixMicros
 	// The store would defer a report from a later epoch for ever. It is from a cluster that has been replaced.
-	if slices.ContainsFunc(q.batches, func(b *Batch) bool { return b.firstIndex < 0 && b.latest[next.kind].epoch > next.epoch }) {
-		for len(q.batches) > 0 && q.batches[0].firstIndex < 0 {
+	if slices.ContainsFunc(q.batches, func(b *Batch) bool { return b.isInherited && b.latest[next.kind].epoch > next.epoch }) {
+		for len(q.batches) > 0 && q.batches[0].isInherited {
 			q.Remove(q.batches[0])
 		}
 	}
 	if q.sizeBytes+report.SizeVT() > MaxBytes {
 		return false
 	}
+	q.addReport(report, false)
+	return true
+}
+
+// AppendInherited takes a report that continues the epoch of an earlier process. It follows Restore, and precedes Append.
+// It returns false if the queue is full, unless isFinal is set.
+func (q *Queue) AppendInherited(report *wire.RecordCommand, isFinal bool) (isAccepted bool) {
+	if isAccepted = isFinal || q.sizeBytes+report.SizeVT() <= MaxBytes; isAccepted {
+		q.addReport(report, true)
+	}
+	return isAccepted
+}
+
+func (q *Queue) addReport(report *wire.RecordCommand, isInherited bool) {
+	next := getHeader(report)
 	if next.kind == kindEvents && q.hasGap {
 		report, q.hasGap = report.CloneVT(), false
 		events := report.GetEvents()
 		events.Events = slices.Insert(events.Events, 0, &wire.DepotEvent{Kind: wire.DepotEvent_KIND_GAP, UnixMicros: events.UnixMicros})
 	}
 	encoded, _ := report.MarshalVT() // No field of a report can fail.
-	entry := Entry{Report: encoded, StartsBatch: len(q.batches) == 0 || !q.batches[len(q.batches)-1].accepts(next, len(encoded))}
+	last := len(q.batches) - 1
+	entry := Entry{Report: encoded, StartsBatch: last < 0 || q.batches[last].isInherited != isInherited || !q.batches[last].accepts(next, len(encoded))}
 	if entry.StartsBatch {
-		q.batches = append(q.batches, &Batch{firstIndex: q.nextIndex})
+		q.batches = append(q.batches, &Batch{firstIndex: q.nextIndex, isInherited: isInherited})
 	}
 	q.batches[len(q.batches)-1].addReport(next, encoded)
 	q.unsaved, q.sizeBytes = append(q.unsaved, entry), q.sizeBytes+len(encoded)
 	q.nextIndex++
-	return true
 }
 
 // Restore puts the entries of earlier processes in front. hasGap says that some are lost. Call it once.
-func (q *Queue) Restore(entries []Entry, hasGap bool) {
+// It returns the date of the latest entry, or 0.
+func (q *Queue) Restore(entries []Entry, hasGap bool) (latestUnixMicros int64) {
 	var restored []*Batch
 	for position, entry := range entries {
 		if entry.StartsBatch || position == 0 {
-			restored = append(restored, &Batch{firstIndex: int64(position - len(entries)), isSealed: true})
+			restored = append(restored, &Batch{firstIndex: int64(position - len(entries)), isSealed: true, isInherited: true})
 		}
-		restored[len(restored)-1].addReport(getHeader(DecodeReport(entry.Report)), entry.Report)
-		q.sizeBytes += len(entry.Report)
+		next := getHeader(DecodeReport(entry.Report))
+		restored[len(restored)-1].addReport(next, entry.Report)
+		q.sizeBytes, latestUnixMicros = q.sizeBytes+len(entry.Report), max(latestUnixMicros, next.unixMicros)
 	}
 	q.batches, q.hasGap = append(restored, q.batches...), hasGap
+	return latestUnixMicros
 }
 
 // SealFirst returns the batch to send, or nil. It gets no further reports.
@@ -113,16 +133,25 @@ type Change struct {
 	// Added ends before EndIndex.
 	Added    []Entry
 	EndIndex int64
+	// State is nil if it has not changed. It is saved atomically with Added, since a report of a lower epoch would discard those.
+	State *wire.ReportingState
+}
+
+// SetState makes state a part of the next Change.
+func (q *Queue) SetState(state *wire.ReportingState) {
+	q.unsavedState = state
 }
 
 // GetChange returns the same entries again until RecordSaved.
 func (q *Queue) GetChange() Change {
-	return Change{FirstIndex: q.getFirstIndex(), Added: q.unsaved, EndIndex: q.nextIndex}
+	return Change{FirstIndex: q.getFirstIndex(), Added: q.unsaved, EndIndex: q.nextIndex, State: q.unsavedState}
 }
 
 // RecordSaved takes a result of GetChange that is durable.
 func (q *Queue) RecordSaved(change Change) {
-	q.dropUnsaved(change.EndIndex)
+	if q.dropUnsaved(change.EndIndex); q.unsavedState == change.State {
+		q.unsavedState = nil
+	}
 }
 
 // Usage describes the reports that the store lacks.

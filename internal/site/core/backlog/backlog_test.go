@@ -172,3 +172,13 @@ func TestReportFromBeforeABackwardCorrectionBlocksNoOther(t *testing.T) {
 		assert.EqualValues(t, 100, session.Amount.EnergyWh)
 	}
 }
+
+func TestInheritedReportsOfAReplacedClusterAreDiscarded(t *testing.T) {
+	for epoch, expectedEpoch := range map[uint64]uint64{3: 3, 12: 9} {
+		queue := &Queue{}
+		require.True(t, queue.AppendInherited(newEventReport(9, 1), false))
+		require.True(t, queue.Append(newEventReport(epoch, 1)))
+		_, events := queue.SealFirst().MergeReports()
+		assert.Equal(t, expectedEpoch, events.Epoch)
+	}
+}

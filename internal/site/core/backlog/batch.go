@@ -55,6 +55,8 @@ type Batch struct {
 	firstIndex int64
 	sizeBytes  int
 	isSealed   bool
+	// isInherited is set if the reports have an epoch of an earlier process.
+	isInherited bool
 	// nowUnixMicros is that of the Queue at the latest SealFirst.
 	nowUnixMicros int64
 }

@@ -1,0 +1,35 @@
+package accounting
+
+// maxEndedSessionCount bounds the sessions of a charger that wait for TakeEndedSessions.
+const maxEndedSessionCount = 256
+
+// EndedSession is a session whose end this owner has seen. Its start may lie between two rounds of events too, as when an OCPP charger sends its queue.
+type EndedSession struct {
+	ConnectorID uint32
+	ID          uint64
+	VehicleID   string
+}
+
+// TakeEndedSessions returns those of a Charger.Handle since the previous call, oldest first.
+func (c *Collector) TakeEndedSessions(handle int) []EndedSession {
+	sessions := c.endedSessions[handle]
+	if sessions != nil {
+		delete(c.endedSessions, handle)
+	}
+	return sessions
+}
+
+// noteEnd ignores a repetition, and the ends in a connector's first report, whose events an earlier owner may have logged.
+func (c *Collector) noteEnd(handle int, target *connector, end reading) {
+	if target.newestEndID != 0 && (end.sessionID == target.newestEndID || end.takenAt <= target.newestEndAt) {
+		return
+	}
+	target.newestEndID, target.newestEndAt = end.sessionID, end.takenAt
+	if !target.wasReported || len(c.endedSessions[handle]) == maxEndedSessionCount {
+		return
+	}
+	if c.endedSessions == nil {
+		c.endedSessions = map[int][]EndedSession{}
+	}
+	c.endedSessions[handle] = append(c.endedSessions[handle], EndedSession{target.id, end.sessionID, end.vehicleID})
+}
