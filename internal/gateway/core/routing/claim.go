@@ -29,9 +29,23 @@ func (c *claim) isReachable() bool {
 // its release, so that lower epochs stay rejected and each charger's depot known. A takeover replaces only the claim.
 type listing struct {
 	*claim
-	chargerIDs []string
+	claimedChargers
+	// number belongs to the listingIndex.
+	number uint32
+}
+
+// claimedChargers is the part of a wire.Claim that its digest identifies.
+type claimedChargers struct {
+	chargerIDs idList
 	devices    []*wire.ClaimedDevices
 	digest     []byte
+}
+
+// receivedClaim is a wire.Claim that neither omits nor releases its chargers.
+type receivedClaim struct {
+	claimedChargers
+	depotID                   string
+	epoch, generationRevision uint64
 }
 
 // getEpochBefore returns the lostEpoch of the next claim, which has generationRevision. l may be nil.
@@ -45,49 +59,58 @@ func (l *listing) getEpochBefore(generationRevision uint64) uint64 {
 	return l.lostEpoch
 }
 
+// hasDigest reports whether l, which may be nil, has the chargers that digest identifies.
+func (l *listing) hasDigest(digest []byte) bool {
+	return l != nil && len(digest) > 0 && bytes.Equal(digest, l.digest)
+}
+
 func (r *Router) handleClaim(stream *Stream, message *wire.Claim) {
 	previous := r.claimsByDepot[message.DepotId]
-	hasSameChargers := previous != nil && len(message.Digest) > 0 && bytes.Equal(message.Digest, previous.digest)
-	if hasSameChargers {
-		message = &wire.Claim{
-			DepotId: message.DepotId, Epoch: message.Epoch, GenerationRevision: message.GenerationRevision,
-			ChargerIds: previous.chargerIDs, Devices: previous.devices, Digest: previous.digest,
-		}
-	} else if message.OmitsChargers {
-		stream.unknownDigestDepotIDs, stream.isUplinkDue = append(stream.unknownDigestDepotIDs, message.DepotId), true
-		return
-	}
-	if message.Released {
+	received := &receivedClaim{depotID: message.DepotId, epoch: message.Epoch, generationRevision: message.GenerationRevision}
+	switch {
+	case message.Released:
 		delete(stream.receivedClaims, message.DepotId)
-	} else {
-		stream.receivedClaims[message.DepotId] = message
-	}
-	if previous != nil && message.Epoch < previous.epoch {
-		return
-	}
-	if message.Released {
-		if previous != nil {
+		if previous != nil && message.Epoch >= previous.epoch {
 			r.suspendClaim(previous)
 		}
 		return
+	case previous.hasDigest(message.Digest):
+		received.claimedChargers = previous.claimedChargers
+	case message.OmitsChargers:
+		stream.unknownDigestDepotIDs, stream.isUplinkDue = append(stream.unknownDigestDepotIDs, message.DepotId), true
+		return
+	default:
+		received.claimedChargers = claimedChargers{newIDList(message.ChargerIds), message.Devices, message.Digest}
 	}
-	// The owner has only bound further devices.
-	if previous != nil && previous.stream == stream && previous.epoch == message.Epoch && len(message.Devices) > 0 && !hasSameChargers && slices.Equal(previous.chargerIDs, message.ChargerIds) {
-		previous.devices, previous.digest = message.Devices, message.Digest
+	stream.receivedClaims[message.DepotId] = received
+	r.applyClaim(stream, received)
+}
+
+func (r *Router) applyClaim(stream *Stream, received *receivedClaim) {
+	previous := r.claimsByDepot[received.depotID]
+	if previous != nil && received.epoch < previous.epoch {
 		return
 	}
-	next := &claim{depotID: message.DepotId, epoch: message.Epoch, stream: stream, ownedEpoch: r.directory.getOwnedEpoch(message.DepotId)}
-	next.lostEpoch = previous.getEpochBefore(message.GenerationRevision)
+	hasSameChargers := previous.hasDigest(received.digest)
+	// The owner has only bound further devices.
+	if previous != nil && previous.stream == stream && previous.epoch == received.epoch && len(received.devices) > 0 && !hasSameChargers && previous.chargerIDs.isEqual(received.chargerIDs) {
+		previous.claimedChargers = received.claimedChargers
+		return
+	}
+	next := &claim{depotID: received.depotID, epoch: received.epoch, stream: stream, ownedEpoch: r.directory.getOwnedEpoch(received.depotID)}
+	next.lostEpoch = previous.getEpochBefore(received.generationRevision)
 	// A higher epoch changes no route unless several depots list one of the chargers.
-	if hasSameChargers && !slices.ContainsFunc(previous.chargerIDs, func(id string) bool { return r.outrankedClaims[id] != nil }) {
+	if hasSameChargers && !r.hasOutrankedClaim(previous.chargerIDs) {
 		previous.claim = next
 		r.attachListedChargers(previous)
 		return
 	}
-	added := &listing{claim: next, chargerIDs: message.ChargerIds, devices: message.Devices, digest: message.Digest}
+	added := &listing{claim: next, claimedChargers: received.claimedChargers}
 	r.claimsByDepot[added.depotID] = added
-	for _, chargerID := range added.chargerIDs {
-		other := r.claimsByCharger[chargerID]
+	r.claimsByCharger.addListing(added)
+	for chargerID := range added.chargerIDs.listIDs() {
+		hash := hashID(chargerID)
+		other := r.claimsByCharger.getListing(hash)
 		if other != nil && other.epoch > added.epoch {
 			r.outrankedClaims[chargerID] = append(r.outrankedClaims[chargerID], added)
 			continue
@@ -95,7 +118,7 @@ func (r *Router) handleClaim(stream *Stream, message *wire.Claim) {
 		if other != nil && other != previous {
 			r.outrankedClaims[chargerID] = append(r.outrankedClaims[chargerID], other)
 		}
-		r.claimsByCharger[chargerID] = added
+		r.claimsByCharger.setListing(hash, added)
 		r.attachCharger(chargerID)
 	}
 	if previous != nil {
@@ -103,10 +126,19 @@ func (r *Router) handleClaim(stream *Stream, message *wire.Claim) {
 	}
 }
 
+func (r *Router) hasOutrankedClaim(chargerIDs idList) bool {
+	for chargerID := range chargerIDs.listIDs() {
+		if r.outrankedClaims[chargerID] != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // IsDeviceExpected reports whether a claim, which may be suspended, lists chargerID and does not exclude deviceID.
 // A claim from before a site's epoch does not count.
 func (r *Router) IsDeviceExpected(chargerID string, deviceID []byte) bool {
-	owner, isSameDevice := r.claimsByCharger[chargerID], func(other []byte) bool { return bytes.Equal(other, deviceID) }
+	owner, isSameDevice := r.claimsByCharger.getListing(hashID(chargerID)), func(other []byte) bool { return bytes.Equal(other, deviceID) }
 	return owner != nil && r.getDepotReachability(owner.depotID) != ownerSite && !slices.ContainsFunc(owner.devices, func(known *wire.ClaimedDevices) bool {
 		return known.ChargerId == chargerID && (len(known.DeviceId) > 0 && !isSameDevice(known.DeviceId) || slices.ContainsFunc(known.RetiredDeviceIds, isSameDevice))
 	})
@@ -114,7 +146,7 @@ func (r *Router) IsDeviceExpected(chargerID string, deviceID []byte) bool {
 
 // IsPlanned reports whether a claim, which may be suspended, says that the store counts chargerID as 0 A (S20).
 func (r *Router) IsPlanned(chargerID string) bool {
-	owner := r.claimsByCharger[chargerID]
+	owner := r.claimsByCharger.getListing(hashID(chargerID))
 	return owner != nil && slices.ContainsFunc(owner.devices, func(known *wire.ClaimedDevices) bool { return known.IsPlanned && known.ChargerId == chargerID })
 }
 
@@ -126,8 +158,8 @@ func (r *Router) suspendClaim(suspended *listing) {
 
 // attachListedChargers looks in the smaller map first: most chargers of a large fleet are at other gateways.
 func (r *Router) attachListedChargers(listed *listing) {
-	for _, chargerID := range listed.chargerIDs {
-		if len(r.connectionsByCharger[chargerID]) > 0 && r.claimsByCharger[chargerID] == listed {
+	for chargerID := range listed.chargerIDs.listIDs() {
+		if len(r.connectionsByCharger[chargerID]) > 0 && r.claimsByCharger.getListing(hashID(chargerID)) == listed {
 			r.attachCharger(chargerID)
 		}
 	}
@@ -137,8 +169,8 @@ func (r *Router) attachListedChargers(listed *listing) {
 // Two streams can lead to one controller, which sends a claim only once on each.
 func (r *Router) resumeClaim(suspended *listing) {
 	for _, stream := range r.streams {
-		if message := stream.receivedClaims[suspended.depotID]; message != nil {
-			r.handleClaim(stream, message)
+		if received := stream.receivedClaims[suspended.depotID]; received != nil {
+			r.applyClaim(stream, received)
 		}
 	}
 }
@@ -146,19 +178,21 @@ func (r *Router) resumeClaim(suspended *listing) {
 // removeRoutes gives the chargers of removed that no later claim lists to the next
 // highest claim, or forgets them.
 func (r *Router) removeRoutes(removed *listing) {
-	for _, chargerID := range removed.chargerIDs {
-		if r.claimsByCharger[chargerID] != removed {
+	for chargerID := range removed.chargerIDs.listIDs() {
+		hash := hashID(chargerID)
+		if r.claimsByCharger.getListing(hash) != removed {
 			r.removeOutrankedClaim(chargerID, removed)
 			continue
 		}
-		delete(r.claimsByCharger, chargerID)
+		r.claimsByCharger.deleteCharger(hash)
 		if others := r.outrankedClaims[chargerID]; len(others) > 0 {
 			next := slices.MaxFunc(others, func(a, b *listing) int { return cmp.Compare(a.epoch, b.epoch) })
-			r.claimsByCharger[chargerID] = next
+			r.claimsByCharger.setListing(hash, next)
 			r.removeOutrankedClaim(chargerID, next)
 		}
 		r.attachCharger(chargerID)
 	}
+	r.claimsByCharger.removeListing(removed)
 }
 
 func (r *Router) removeOutrankedClaim(chargerID string, removed *listing) {
@@ -181,7 +215,7 @@ func (r *Router) attachCharger(chargerID string) {
 func (r *Router) attach(c *connection) {
 	c.detach()
 	c.owner = nil
-	if listed := r.claimsByCharger[c.chargerID]; listed != nil {
+	if listed := r.claimsByCharger.getListing(hashID(c.chargerID)); listed != nil {
 		c.owner = listed.claim
 	}
 	if c.owner != nil && c.owner.stream != nil {

@@ -73,7 +73,7 @@ type Router struct {
 
 	streams         []*Stream
 	claimsByDepot   map[string]*listing
-	claimsByCharger map[string]*listing
+	claimsByCharger listingIndex
 	// outrankedClaims has the other claims that list a charger. An owner that misses the edits
 	// which take a charger to another depot and back sends no new claim, so its old one must apply again.
 	outrankedClaims map[string][]*listing
@@ -128,7 +128,6 @@ func New() *Router {
 	return &Router{
 		trialIntervals:       make(map[string]time.Duration),
 		claimsByDepot:        make(map[string]*listing),
-		claimsByCharger:      make(map[string]*listing),
 		outrankedClaims:      make(map[string][]*listing),
 		connectionsByID:      make(map[ConnectionID]*connection),
 		connectionsByCharger: make(map[string][]*connection),

@@ -27,7 +27,7 @@ type Stream struct {
 	// followed by a detachment.
 	sentClaims map[ConnectionID]*claim
 	// receivedClaims has the controller's latest claim of each depot that it has not released.
-	receivedClaims map[string]*wire.Claim
+	receivedClaims map[string]*receivedClaim
 	// unknownDigestDepotIDs is that of the next message.
 	unknownDigestDepotIDs []string
 }
@@ -74,7 +74,7 @@ func (s *Stream) markDetached(c *connection) {
 func (r *Router) OpenStream(controllerName string) *Stream {
 	stream := &Stream{
 		controllerName: controllerName, lastReceivedAt: r.now,
-		sentClaims: make(map[ConnectionID]*claim), receivedClaims: make(map[string]*wire.Claim),
+		sentClaims: make(map[ConnectionID]*claim), receivedClaims: make(map[string]*receivedClaim),
 	}
 	r.streams = append(r.streams, stream)
 	r.isolation = isolation{}
