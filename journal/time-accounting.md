@@ -112,3 +112,17 @@ The typical change takes six to eight times its limit, and the servers use three
 
 The questions for the same 16 machines, which one machine cannot answer since it holds neither the fleet nor the hops: what do the edge machines compute while the chargers connect,
 and in which batch, commit or round does a change wait? The servers are those of 518ea461.
+
+This is one run of 60 s without faults (seed 620101), verified whole. No cap was exceeded, no write failed and no lease expired. **It violates P4.**
+
+| Phase | Limit | Half; 90%; last. For changes: typical; slowest 1% | Where the time went | Why the last were last |
+|---|---|---|---|---|
+| Topology | Not computed | 17 s | The command itself computed for 16 s | One process |
+| Connecting | 6.2 s | 29.6; 39.0; 43.6 s | Edge machines: 59% in user code, 32% in the kernel, 6% idle, 3% steal. [Simulators took 58% and gateways 41%](cold-start.md) | A slower machine: 1.7 times the CPU for the same work |
+| A change | 8.4 ms; 12 cores | 47 ms; **5.5 s**. 31 cores | Typical: send 0.6, decide 28, release 14, deliver 6 ms | The slowest 1% waited 5.6 s to be sent. One edge machine had 46% steal and 7% idle time, and its generator is the probable one. In the 14 s in which it kept up, the p99 of a second was 159 to 590 ms |
+| A safety cut | 6.4 ms | 25; 416 ms | | |
+| The leader's machine | | | 27% in user code, 24% in the kernel, 4% on disk, 41% idle, 2% steal | One follower had 21% steal |
+| The controllers' machines | | | 7 to 25% in user code, 15% in the kernel, 40 to 50% idle | 10 to 35% steal. The slowest had a quarter of a share |
+| The other edge machines | | | 17 to 35% in user code, 24 to 41% in the kernel, 20 to 57% idle, up to 12% steal | |
+
+So connecting computes, and gets less to do. A change waits, so the stages must coordinate differently.
