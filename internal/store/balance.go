@@ -34,6 +34,9 @@ func (t *leaderTerm) scheduleBalanceLocked(commands []*wire.ControllerCommand, e
 // proposeBalanceStep also starts a balancing for a controller that is overloaded, by its depots' work or since the previous leader's term.
 func (t *leaderTerm) proposeBalanceStep() {
 	now := time.Now()
+	if t.moveWaitingCuts(); t.liveness.isAwaitingControllers(now) {
+		return
+	}
 	t.mutex.Lock()
 	isStepDue, isCheckDue := !t.balanceAt.IsZero() && now.After(t.balanceAt), t.balanceAt.IsZero() && now.Sub(t.loadCheckedAt) >= balanceDelay
 	if isStepDue || isCheckDue {

@@ -42,6 +42,8 @@ type controllerLiveness struct {
 	isOverdue bool
 	// isReporting is set at the start of a term, until the first request, if this member has been receiving the controller's reports without a gap.
 	isReporting bool
+	// isAwaited is set from the end of an outage of all controllers until this one's next request. It does not expire in the grace period.
+	isAwaited bool
 }
 
 func (c *controllerLiveness) isLive(now time.Time) bool {
@@ -74,16 +76,18 @@ func (h *controllerHistory) recordExpiry(now time.Time) {
 // livenessTable holds the timeouts of the registered controllers. Each term has its own.
 type livenessTable struct {
 	baseTimeout time.Duration
+	waitingCuts waitingCutTable
 
 	mutex       sync.Mutex
 	controllers map[state.ControllerID]*controllerLiveness
 	histories   map[string]*controllerHistory // by name
 	checkedAt   time.Time
+	outage      controllerOutage
 }
 
 func newLivenessTable(baseTimeout time.Duration, now time.Time) *livenessTable {
 	return &livenessTable{
-		baseTimeout: baseTimeout, checkedAt: now,
+		baseTimeout: baseTimeout, checkedAt: now, outage: controllerOutage{heardAt: now},
 		controllers: map[state.ControllerID]*controllerLiveness{}, histories: map[string]*controllerHistory{},
 	}
 }
@@ -102,6 +106,7 @@ func (l *livenessTable) getDeadlineLocked(id state.ControllerID, now time.Time) 
 }
 
 func (l *livenessTable) setRegistered(entries []*wire.ControllerEntry, now time.Time) {
+	l.waitingCuts.setRegistered(entries)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	previous := maps.Clone(l.controllers)
@@ -120,8 +125,11 @@ func (l *livenessTable) setRegistered(entries []*wire.ControllerEntry, now time.
 func (l *livenessTable) inheritReports(presence *presenceTable, now time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.outage = presence.getOutage()
 	for id, controller := range l.controllers {
 		reported, hasReported := presence.findNode(id.Name)
+		// One that has returned from the outage and then fallen silent has failed by itself.
+		controller.isAwaited = reported.contact.end.Before(l.outage.endedAt) || !reported.isClosed && now.Sub(reported.contact.end) < l.baseTimeout/2
 		switch {
 		case !hasReported:
 		case reported.isClosed:
@@ -153,8 +161,71 @@ func (l *livenessTable) recordRequest(id state.ControllerID, now time.Time) {
 		history.timeout.ObserveSilence(now.Sub(history.requestedAt), l.baseTimeout, now.Sub(processStartTime))
 	}
 	history.requestedAt = now
+	l.skipPauseLocked(now)
+	if l.outage.recordContact(now, l.baseTimeout) {
+		l.awaitControllersLocked()
+	}
 	if controller := l.controllers[id]; controller != nil {
 		*controller = controllerLiveness{deadline: l.getDeadlineLocked(id, now), hasSentRequest: true}
+	}
+}
+
+// skipPauseLocked keeps a pause of the leader, in which requests wait in its sockets, from counting as an outage.
+func (l *livenessTable) skipPauseLocked(now time.Time) {
+	if now.Sub(l.checkedAt) > pauseThreshold && l.checkedAt.Sub(l.outage.heardAt) < l.baseTimeout {
+		l.outage.heardAt = now
+	}
+}
+
+func (l *livenessTable) awaitControllersLocked() {
+	for _, controller := range l.controllers {
+		controller.isAwaited = true
+	}
+}
+
+// recordOpening precedes the first request of a session. If a controller has restarted and none
+// is live, the others are probably restarting too, however short their silence has been.
+func (l *livenessTable) recordOpening(id state.ControllerID, now time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	hasRestarted := false
+	for other, controller := range l.controllers {
+		if controller.isLive(now) {
+			return
+		}
+		hasRestarted = hasRestarted || other.Name == id.Name && other != id
+	}
+	if hasRestarted {
+		l.outage.startGrace(now, maxGraceDuration)
+		l.awaitControllersLocked()
+	}
+}
+
+// listAwaited returns the controllers that have been in a grace period for at least minDuration.
+func (l *livenessTable) listAwaited(now time.Time, minDuration time.Duration) (ids []state.ControllerID) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !now.Before(l.outage.graceEndsAt) || now.Sub(l.outage.endedAt) < minDuration {
+		return nil
+	}
+	for id, controller := range l.controllers {
+		if controller.isAwaited {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// isAwaitingControllers is true while a balancing could give depots to a controller that may never return.
+func (l *livenessTable) isAwaitingControllers(now time.Time) bool {
+	return len(l.listAwaited(now, 0)) > 0
+}
+
+func (l *livenessTable) endGrace(id state.ControllerID) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if controller := l.controllers[id]; controller != nil {
+		controller.isAwaited = false
 	}
 }
 
@@ -162,7 +233,7 @@ func (l *livenessTable) recordBrokenStream(id state.ControllerID, now time.Time)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if controller := l.controllers[id]; controller != nil {
-		*controller = controllerLiveness{deadline: now.Add(reconnectTimeout)}
+		*controller = controllerLiveness{deadline: now.Add(reconnectTimeout), isAwaited: controller.isAwaited}
 	}
 }
 
@@ -202,6 +273,7 @@ func (l *livenessTable) takeExpired(now time.Time) []state.ControllerID {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	gap := now.Sub(l.checkedAt)
+	l.skipPauseLocked(now)
 	l.checkedAt = now
 	hasSuccessor := false
 	for id, controller := range l.controllers {
@@ -211,11 +283,13 @@ func (l *livenessTable) takeExpired(now time.Time) []state.ControllerID {
 				controller.deadline = latest
 			}
 		}
-		hasSuccessor = hasSuccessor || controller.isLive(now) || controller.isReporting && now.Before(controller.deadline)
+		// Timeouts differ, so a controller that has fallen silent together with another may still be live.
+		isAnswering := controller.isLive(now) && now.Sub(l.getHistoryLocked(id).requestedAt) < l.baseTimeout/2
+		hasSuccessor = hasSuccessor || isAnswering || controller.isReporting && now.Before(controller.deadline)
 	}
 	var expired []state.ControllerID
 	for id, controller := range l.controllers {
-		if now.Before(controller.deadline) && (hasSuccessor || !controller.isOverdue) {
+		if now.Before(controller.deadline) && (hasSuccessor || !controller.isOverdue) || controller.isAwaited && now.Before(l.outage.graceEndsAt) {
 			continue
 		}
 		if hasSuccessor {

@@ -54,14 +54,64 @@ func TestNoControllerExpiresWithoutASuccessor(t *testing.T) {
 	test := newLivenessTest()
 	test.runFor(time.Second, controllerA, controllerB)
 	assert.Empty(t, test.runFor(time.Minute))
-	assert.Equal(t, []state.ControllerID{controllerB}, test.runFor(reconnectTimeout, controllerA))
+	assert.Equal(t, []state.ControllerID{controllerB}, test.runFor(maxGraceDuration+timerInterval, controllerA))
 }
 
 func TestReturningControllerGivesTheOthersTimeToReturn(t *testing.T) {
 	test := newLivenessTest()
 	test.runFor(time.Minute)
-	assert.Empty(t, test.runFor(reconnectTimeout-timerInterval, controllerA))
-	assert.Empty(t, test.runFor(time.Second, controllerA, controllerB))
+	assert.Empty(t, test.runFor(time.Second, controllerA))
+	test.recordBrokenStream(controllerB, test.now) // Its stream from before the outage is reset.
+	assert.Empty(t, test.runFor(time.Second, controllerA))
+	assert.Empty(t, test.runFor(timerInterval, controllerA, controllerB))
+	assert.Equal(t, []state.ControllerID{controllerB}, test.runFor(DefaultControllerTimeout, controllerA), "a failure after its return has the usual timeout")
+}
+
+func TestGracePeriodIsAsLongAsAShortOutage(t *testing.T) {
+	test := newLivenessTest()
+	test.runFor(time.Second, controllerA, controllerB)
+	test.runFor(400 * time.Millisecond)
+	assert.Empty(t, test.runFor(400*time.Millisecond, controllerA))
+	assert.Equal(t, []state.ControllerID{controllerB}, test.runFor(2*timerInterval, controllerA))
+}
+
+func TestSilentControllerWithALongerTimeoutIsNoSuccessor(t *testing.T) {
+	test := newLivenessTest()
+	test.setRoundTrip(controllerA, DefaultControllerTimeout)
+	test.runFor(time.Second, controllerA, controllerB)
+	assert.Empty(t, test.runFor(time.Minute))
+}
+
+func TestRestartedControllerGivesTheOthersTimeToRestart(t *testing.T) {
+	test, restarted := newLivenessTest(), state.ControllerID{Name: "a", Incarnation: 1}
+	test.runFor(time.Second, controllerA, controllerB)
+	test.recordBrokenStream(controllerA, test.now)
+	test.recordBrokenStream(controllerB, test.now)
+	test.runFor(100 * time.Millisecond)
+	test.recordOpening(restarted, test.now)
+	test.setRegistered([]*wire.ControllerEntry{{Name: "a", Incarnation: 1}, {Name: "b"}}, test.now)
+	assert.Empty(t, test.runFor(maxGraceDuration-timerInterval, restarted))
+	assert.Equal(t, []state.ControllerID{controllerB}, test.runFor(timerInterval, restarted))
+}
+
+func TestNewLeaderKeepsTheGracePeriodOfAnOutageBeforeItsTerm(t *testing.T) {
+	test, presence := newLivenessTest(), &presenceTable{controllerTimeout: DefaultControllerTimeout}
+	test.setRegistered([]*wire.ControllerEntry{{Name: "a"}, {Name: "b"}, {Name: "c"}}, test.now)
+	recordControllerReports(presence, test.now.Add(-time.Minute), test.now.Add(-40*time.Second), "a", "b", "c")
+	recordControllerReports(presence, test.now.Add(-time.Second), test.now.Add(-time.Second/2), "a", "c")
+	recordControllerReports(presence, test.now.Add(-time.Second/2), test.now, "a")
+	test.inheritReports(presence, test.now)
+	assert.Equal(t, []state.ControllerID{{Name: "c"}}, test.runFor(timerInterval, controllerA), "c has returned and then failed")
+	assert.NotContains(t, test.runFor(maxGraceDuration-time.Second-2*timerInterval, controllerA), controllerB)
+	assert.Contains(t, test.runFor(timerInterval, controllerA), controllerB)
+}
+
+func recordControllerReports(presence *presenceTable, start, end time.Time, names ...string) {
+	for now := start; !now.After(end); now = now.Add(50 * time.Millisecond) {
+		for _, name := range names {
+			presence.recordReport(&nodePresence{peer: pki.Peer{Name: name, Role: pki.RoleController}}, &wire.NodeReport{}, now)
+		}
+	}
 }
 
 func TestPausedLeaderExpiresNoController(t *testing.T) {
@@ -118,8 +168,8 @@ func TestFlappingControllerIsReadmittedLaterEachTime(t *testing.T) {
 
 func TestNewLeaderCountsTheSilenceBeforeItsTerm(t *testing.T) {
 	test, presence := newLivenessTest(), &presenceTable{controllerTimeout: DefaultControllerTimeout}
-	presence.recordReport(&nodePresence{peer: pki.Peer{Name: "a"}}, &wire.NodeReport{}, test.now)
-	presence.recordReport(&nodePresence{peer: pki.Peer{Name: "b"}}, &wire.NodeReport{}, test.now.Add(-DefaultControllerTimeout))
+	recordControllerReports(presence, test.now.Add(-time.Minute), test.now.Add(-DefaultControllerTimeout), "a", "b")
+	recordControllerReports(presence, test.now.Add(-DefaultControllerTimeout), test.now, "a")
 	test.inheritReports(presence, test.now)
 	assert.Equal(t, []state.ControllerID{controllerB}, test.runFor(timerInterval, controllerA))
 }
@@ -134,6 +184,7 @@ func newDistantLivenessTest() *livenessTest {
 			streams = streams[:2]
 		}
 		for _, stream := range streams {
+			stream.peer.Role = pki.RoleController
 			presence.recordReport(stream, &wire.NodeReport{}, test.now.Add(-age))
 		}
 	}

@@ -140,6 +140,7 @@ func (m *machine) applyGroup(term *leaderTerm, group []*proposal) error {
 	for index, applied := range group {
 		if term != nil {
 			term.publishEffectsLocked(applied, effects[index])
+			term.liveness.waitingCuts.recordEffects(effects[index], time.Now())
 		}
 		if effects[index].DirectoryChanged {
 			notifyChange(&m.directoryChanged)

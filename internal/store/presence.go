@@ -39,8 +39,9 @@ func (p *nodePresence) isReachable(now time.Time) bool {
 type presenceTable struct {
 	controllerTimeout time.Duration
 
-	mutex sync.Mutex
-	nodes map[string]*nodePresence
+	mutex  sync.Mutex
+	nodes  map[string]*nodePresence
+	outage controllerOutage
 }
 
 func (t *presenceTable) recordReport(stream *nodePresence, report *wire.NodeReport, now time.Time) {
@@ -49,6 +50,9 @@ func (t *presenceTable) recordReport(stream *nodePresence, report *wire.NodeRepo
 	stream.timeout.ObserveSilence(now.Sub(stream.reportedAt), t.controllerTimeout, now.Sub(processStartTime))
 	stream.report, stream.reportedAt = report, now
 	t.updateContactLocked(stream, now)
+	if stream.peer.Role == pki.RoleController && !report.IsMemberSilent {
+		t.outage.recordContact(now, t.controllerTimeout)
+	}
 	if t.nodes == nil {
 		t.nodes = map[string]*nodePresence{}
 	}
@@ -68,6 +72,12 @@ func (t *presenceTable) findNode(name string) (presence nodePresence, hasReporte
 		return *stream, true
 	}
 	return presence, false
+}
+
+func (t *presenceTable) getOutage() controllerOutage {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.outage
 }
 
 func (t *presenceTable) hasDistantNode() bool {

@@ -100,6 +100,7 @@ func (t *leaderTerm) openSession(transport rpc.Store_SessionServer, open *wire.S
 	case t.liveness.hasOtherLiveIncarnation(id, time.Now()):
 		return nil, status.Errorf(codes.AlreadyExists, "another process is running as controller %q", id.Name)
 	}
+	t.liveness.recordOpening(id, time.Now())
 	t.liveness.setRoundTrip(id, stream.GetRoundTrip(transport.Context()))
 	ctx, cancel := t.bindContext(transport.Context())
 	opened := &session{
@@ -123,7 +124,7 @@ func (t *leaderTerm) openSession(transport rpc.Store_SessionServer, open *wire.S
 		return nil, err
 	}
 	// Distant gateways need five round trips to learn of a new controller and connect to it, for which moved depots would wait.
-	registration.entry.ControllerCommands[0].DefersBalancing = t.presence.hasDistantNode()
+	registration.entry.ControllerCommands[0].DefersBalancing = t.presence.hasDistantNode() || t.liveness.isAwaitingControllers(time.Now())
 	registration.handleEffects = func(*state.Effects) { t.attachSessionLocked(opened, open) }
 	return opened, opened.submitProposal(registration)
 }

@@ -72,7 +72,7 @@ func (t *cpuUsageTable) recordShareChange(command *wire.ControllerCommand, now t
 func (t *leaderTerm) proposeShareChange() {
 	now := time.Now()
 	usages := t.cpuUsages.takeUsages(now)
-	if usages == nil {
+	if usages == nil || t.liveness.isAwaitingControllers(now) {
 		return
 	}
 	command := readState(t.machine, func(s *state.State) *wire.ControllerCommand { return s.FindShareChange(usages) })

@@ -82,7 +82,7 @@ func (n *Node) newClient(address string, newTLSConfig func() *tls.Config) (*Clie
 	// The passthrough scheme leaves name resolution to each dial.
 	connection, err := grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(transport),
-		grpc.WithContextDialer(n.DialTCP),
+		grpc.WithContextDialer(n.dialPeer),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(stream.MaxMessageBytes)),
 		grpc.WithStaticStreamWindowSize(streamWindowBytes),
 		grpc.WithStaticConnWindowSize(connectionWindowBytes),

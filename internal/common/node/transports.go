@@ -102,7 +102,7 @@ func (c *Client) connectSocket(ctx context.Context) (*stream.Socket, net.Conn, e
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	plain, err := c.transport.node.DialTCP(ctx, c.address)
+	plain, err := c.transport.node.dialPeer(ctx, c.address)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -139,6 +139,24 @@ func (p *AssignmentPlan) AssignUnowned() {
 	}
 }
 
+// RestrictHandOver precedes ReleaseDepots. It leaves source only the listed depots to release, in that order, and only the named successors eligible.
+func (p *AssignmentPlan) RestrictHandOver(source *Controller, depotIDs, successorNames []string) {
+	p.Loads = slices.DeleteFunc(p.Loads, func(load *ControllerLoad) bool {
+		return load.controller != source && !slices.Contains(successorNames, load.controller.ID.Name)
+	})
+	for _, load := range p.Loads {
+		if load.controller != source {
+			continue
+		}
+		load.depots = nil
+		for _, id := range depotIDs {
+			if depot := p.fleet.Depots[id]; depot != nil && depot.Delegation == nil && depot.Owner == source {
+				load.depots = append(load.depots, depot)
+			}
+		}
+	}
+}
+
 // ReleaseDepots makes depots of source with about maxChargerCount chargers unowned, and source
 // ineligible. It reports false if source has no depot or no other controller is eligible.
 func (p *AssignmentPlan) ReleaseDepots(source *Controller, maxChargerCount int) (hasReleased bool) {

@@ -133,6 +133,8 @@ const (
 	UnpairedRenames = Behavior(Version5)
 	// EqualControllerShares knows no ACTION_SET_SHARE, so each controller has the same share of the depots.
 	EqualControllerShares = Behavior(Version5)
+	// UnselectiveHandOvers knows neither depot_ids nor successor_names in an ACTION_HAND_OVER.
+	UnselectiveHandOvers = Behavior(Version5)
 	// FactsDroppedAtOnce drops the oldest facts in the entry that overfills their queue, and knows neither dropped_facts nor defers_expiry.
 	FactsDroppedAtOnce = Behavior(Version5)
 	// UndatedProfileDoubts stores no profile_doubt_epoch when a delegation is closed.

@@ -43,7 +43,11 @@ func (s *State) applyControllerCommand(command *wire.ControllerCommand) {
 	case isShareChange && registered != nil:
 		registered.ShareReductionPercent = command.ShareReductionPercent
 	case command.Action == wire.ControllerCommand_ACTION_HAND_OVER && registered != nil:
-		if plan := s.fleet.NewAssignmentPlan(); plan.ReleaseDepots(registered, int(command.MaxMovedChargerCount)) {
+		plan := s.fleet.NewAssignmentPlan()
+		if len(command.DepotIds) > 0 {
+			plan.RestrictHandOver(registered, command.DepotIds, command.SuccessorNames)
+		}
+		if plan.ReleaseDepots(registered, int(command.MaxMovedChargerCount)) {
 			plan.AssignUnowned()
 			s.executePlan(plan)
 		}
