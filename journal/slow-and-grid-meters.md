@@ -61,7 +61,7 @@ OCPP samples do so after a window.
 What remains:
 
 - A dip between two samples that coincides with every reading of a window is invisible in the data.
-- A load above the stated maximum follows the present samples downwards. Holding it for a window would let one wrong reading become the observed maximum.
+- A load above the stated and the observed maximum follows the present samples downwards. [Holding it for a window](bugs/grid-meter-taper-above-maximum.md) would let one wrong reading become the observed maximum.
 - In watts, the test for an overload uses the nominal voltage. At 90% each increase would pass for an overload until its samples arrive, and be undone. An overload within that margin that unused limits hide waits for the window.
 
 Firmware that reports its power without its current proves about 30% less on three phases, since the voltage may be high and the phases unequal.

@@ -41,6 +41,8 @@ type GridCircuit struct {
 	MaxExportAmps unit.Amps
 	// BaseLoad is that of the latest valid reading, or nil.
 	BaseLoad []int32
+	// ObservedMax is the observed maximum that the next reading keeps, or 0 A without one.
+	ObservedMax PhaseAmps
 }
 
 // ChargerDraw is what the samples of one charger show.
@@ -131,8 +133,8 @@ func (e *GridEstimator) Estimate(now unit.Instant, reading *wire.Reading, circui
 	draw := sumDraws(e.draws)
 	upperBounds, baseLoad := computeUpperBounds(reading, draw, circuit.Voltage), circuit.MaxBaseLoad
 	for phase, amps := range circuit.BaseLoad {
-		// A value above the maximum needs the support of each reading, or one wrong reading would become the observed maximum.
-		baseLoad[phase] = min(unit.Amps(amps), max(circuit.MaxBaseLoad[phase], upperBounds[phase]))
+		// A value above both maximums needs the support of each reading, or one wrong reading would become the observed maximum.
+		baseLoad[phase] = min(unit.Amps(amps), max(circuit.MaxBaseLoad[phase], circuit.ObservedMax[phase], upperBounds[phase]))
 	}
 	e.advanceWindow(now, reading, circuit, upperBounds, &baseLoad)
 

@@ -158,31 +158,39 @@ func TestCutBeforeTheFirstReadingsProvesNoLoadAboveTheMaximum(t *testing.T) {
 	assert.Equal(t, []int32{250, 250, 250, 250, 250, 250, 370, 370}, estimates)
 }
 
-// checkLastEstimate has a vehicle whose samples stay at 100 A. It draws 60 A at each reading from the 30th second on.
-func checkLastEstimate(t *testing.T, baseLoadAmps int32, lastSecond int) error {
+// checkLastEstimate has a vehicle whose samples stay at 100 A. It draws 60 A at each reading from taperSecond on.
+func checkLastEstimate(t *testing.T, baseLoadAmps int32, taperSecond, lastSecond int) error {
 	var estimator meter.GridEstimator
-	var baseLoad []int32
+	circuit := newGridCircuit(nil)
 	for second := range lastSecond + 1 {
 		recordChargers(&estimator, second, 100, newPromptDraw(100))
 		readingAmps := baseLoadAmps + 100
-		if second >= 30 {
+		if second >= taperSecond {
 			readingAmps -= 40
 		}
-		estimate, err := estimator.Estimate(convertSecond(second), &wire.Reading{Amps: slices.Repeat([]int32{readingAmps}, 3)}, newGridCircuit(baseLoad))
+		estimate, err := estimator.Estimate(convertSecond(second), &wire.Reading{Amps: slices.Repeat([]int32{readingAmps}, 3)}, circuit)
 		require.NoError(t, err)
-		baseLoad = estimate.Amps
+		for phase, amps := range circuit.BaseLoad {
+			circuit.ObservedMax[phase] = max(circuit.ObservedMax[phase], unit.Amps(min(amps, estimate.Amps[phase])))
+		}
+		circuit.BaseLoad = estimate.Amps
 	}
-	if baseLoad[0] < baseLoadAmps {
-		return fmt.Errorf("a base load of %d A counts as %d A", baseLoadAmps, baseLoad[0])
+	if circuit.BaseLoad[0] < baseLoadAmps {
+		return fmt.Errorf("a base load of %d A counts as %d A", baseLoadAmps, circuit.BaseLoad[0])
 	}
 	return nil
 }
 
-func TestKnownFaultOfDipsThatNoSampleShows(t *testing.T) {
-	knownbug.ExpectFailure(t, "dips between samples at a grid meter", "counts as 60 A", checkLastEstimate(t, 100, 70))
+func TestTaperLowersNoBaseLoadBeforeItsSample(t *testing.T) {
+	require.NoError(t, checkLastEstimate(t, 200, 30, 35), "within the maximum")
+	require.NoError(t, checkLastEstimate(t, 300, 30, 35), "at the observed maximum")
 }
 
-func TestKnownFaultOfATaperBesideALoadAboveTheMaximum(t *testing.T) {
-	require.NoError(t, checkLastEstimate(t, 200, 31), "within the maximum")
-	knownbug.ExpectFailure(t, "taper beside a load above the maximum at a grid meter", "counts as 260 A", checkLastEstimate(t, 300, 31))
+func TestKnownFaultOfDipsThatNoSampleShows(t *testing.T) {
+	knownbug.ExpectFailure(t, "dips between samples at a grid meter", "counts as 60 A", checkLastEstimate(t, 100, 30, 70))
+}
+
+// The reading of the 6th second is the first that can prove a load above the maximum.
+func TestKnownFaultOfATaperAfterOneReadingAboveTheMaximum(t *testing.T) {
+	knownbug.ExpectFailure(t, "taper after one reading above the maximum at a grid meter", "counts as 260 A", checkLastEstimate(t, 300, 7, 8))
 }

@@ -126,6 +126,11 @@ func (r *Reconciler) describeGridCircuit(circuit int) *meter.GridCircuit {
 	grid.CapAmps, _ = r.policy.GetCaps(r.layout.GetFirstCounter(circuit))
 	if reading := r.meters.readings.Find(circuit); reading != nil && reading.State == meter.Valid {
 		grid.BaseLoad = reading.Amps
+		for phase, amps := range reading.ObservedMaxAmps {
+			if !reading.ResetsObservedMax {
+				grid.ObservedMax[phase] = unit.Amps(amps)
+			}
+		}
 	}
 	maxBaseLoad := r.layout.GetPhases(r.layout.MaxBaseLoad, circuit)
 	for phase := range topology.PhaseCount {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -48,5 +49,18 @@ func TestGridMeterSubtractsOnlyOCPPSamplesThatProveTheDraw(t *testing.T) {
 			}
 			assert.Equal(t, test.expectedAmps, lowestAmps)
 		})
+	}
+}
+
+func TestGridMeterHoldsAnObservedMaximumUntilItIsReset(t *testing.T) {
+	for isReset, expectedAmps := range map[bool]int32{false: 150, true: 110} {
+		f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a")
+		f.depot.Circuits[0].MaxBaseLoadAmps = 100
+		f.putTopology()
+		amps := []int32{150, 150, 150}
+		stored := &wire.Reading{CircuitId: "main", Amps: amps, ObservedMaxAmps: amps, ResetsObservedMax: isReset, Revision: 1 << 20}
+		f.owner.HandleReadings(f.now, []meter.Reading{{Reading: stored, EndsAt: f.now.Add(wire.ReadingDuration)}})
+		estimate := f.owner.EstimateBaseLoad(f.now, &wire.EstimateBaseLoadRequest{Reading: &wire.Reading{CircuitId: "main", Amps: []int32{110, 110, 110}}})
+		assert.Equal(t, expectedAmps, estimate.Amps[0])
 	}
 }
