@@ -6,4 +6,10 @@
 - **Fix:** That bound also applies to a successor that still counts a site's ceilings, and to the store's own estimate. Such a report proves no total.
   The bound never falls below what the depot holds, so spare current raised it with each division. An unproven budget now gets none.
 - **Test:** `TestClosedSiteHoldsNoMoreThanItsRating`, and the script `sites-closed-site-fills-total`.
-- **Cost:** None known. The fix takes effect at version 6, and only while the depot has `site_node`.
+- **Cost:** None known. The fix takes effect at version 6.
+
+## After the removal of `site_node`
+
+The bound first applied only while the depot had `site_node`, so that edit stopped the other depot's vehicles again (`sites-closed-site-bound-ends-with-site-node`). It now goes by the records alone.
+Those of a closure and of a restore look the same, and a rating bounds both, so no new field tells them apart. The cost is that a new total does not read `enforced` while a released
+depot's unreachable chargers count for more than its rating and its budget.

@@ -113,6 +113,16 @@ func (m *mutation) writeOverlay(t *testing.T) string {
 	return overlayPath
 }
 
+// buildTestBinary returns the path of this package's tests with the mutation. Most mutations are caught in
+// their first schedules, so inlining would cost more than it saves. Without it, few dependent packages compile again.
+func (m *mutation) buildTestBinary(t *testing.T) string {
+	binaryPath := filepath.Join(t.TempDir(), "mutated.test")
+	output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-o", binaryPath, "-overlay", m.writeOverlay(t),
+		"-gcflags=github.com/veltra-depots/ampgrant/...=-l -dwarf=false", "-ldflags=-s -w").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return binaryPath
+}
+
 func TestMutationsApplyAndCoverEveryRule(t *testing.T) {
 	coveredRules := map[string]bool{}
 	for _, m := range listMutations() {
@@ -139,16 +149,17 @@ func TestMutationsAreCaught(t *testing.T) {
 	for _, m := range listMutations() {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel() // Most of the time is spent in the compiler and the linker.
-			runTest := func(flags ...string) (string, error) {
-				arguments := slices.Concat([]string{"test", ".", "-vet=off", "-timeout=0"}, flags, m.listTestFlags())
-				output, err := exec.CommandContext(t.Context(), "go", append(arguments, "-properties", m.getProperties())...).CombinedOutput()
+			runTest := func(binaryPath string, flags ...string) (string, error) {
+				arguments := slices.Concat(flags, m.listTestFlags(), []string{"-properties", m.getProperties()})
+				arguments[slices.Index(arguments, "-run")] = "-test.run"
+				output, err := exec.CommandContext(t.Context(), binaryPath, arguments...).CombinedOutput()
 				return string(output), err
 			}
-			output, err := runTest("-overlay", m.writeOverlay(t), "-schedules", fmt.Sprint(*maxMutationSchedules))
+			output, err := runTest(m.buildTestBinary(t), "-schedules", fmt.Sprint(*maxMutationSchedules))
 			require.Error(t, err, "the mutation survived %d schedules", *maxMutationSchedules)
 			match := violationPattern.FindStringSubmatch(output)
 			require.NotNil(t, match, output)
-			output, err = runTest("-schedules", "1", "-first-seed", match[1])
+			output, err = runTest(os.Args[0], "-schedules", "1", "-first-seed", match[1])
 			require.NoError(t, err, "seed %s also fails without the mutation:\n%s", match[1], output)
 			t.Logf("%.140s", match[0])
 		})

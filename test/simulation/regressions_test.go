@@ -100,16 +100,18 @@ func (w *world) runStepBackAfterStart() {
 	end := start + 10*time.Second
 	w.saveBindingCap("boundary", amps, notice)
 	w.runUntil(start + w.drawLogDuration(time.Millisecond, time.Second))
-	w.store.setClockError(-stepBack)
-	if w.drawBool(0.5) { // A successor then has the sum ceilings from under the cap, beside steps that have passed again.
-		w.runUntil(w.now + w.drawLogDuration(time.Millisecond, 100*time.Millisecond))
-		w.forceTakeover()
-		w.store.setClockError(0)
-	} else {
-		w.runUntil(w.now + time.Second)
+	losesWrites := w.drawBool(0.5)
+	if losesWrites {
+		w.store.writeFault = impairment{until: w.now + time.Second, lossProbability: 1}
 	}
+	w.store.setClockError(-stepBack)
+	w.runUntil(w.now + 500*time.Millisecond)
 	for _, d := range w.devices {
 		d.cutOff(end)
+	}
+	if losesWrites { // A successor then has the sum ceilings from under the cap, beside steps that have passed again.
+		w.store.setClockError(0)
+		w.forceTakeover()
 	}
 	w.saveBindingCap("binding", amps, 0)
 	w.runUntil(end)

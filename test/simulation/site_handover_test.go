@@ -79,3 +79,24 @@ func TestKnownFaultOfAFalseAttestation(t *testing.T) {
 	fault := knownFault{Features{HasSecondPath: true}, run, PropertyCaps, " A exceeds "}
 	expectFault(t, "false attestation of a site", fault, Options{HasSites: true, HasOfflineLimits: true})
 }
+
+// runStepBackBeforeEnd checks the chargers itself, because the oracle excuses a cap from its end by the clock that the site has.
+func (w *world) runStepBackBeforeEnd(isSiteOffline bool) {
+	w.saveStop(-2*time.Hour, 40*time.Second)
+	w.runUntil(w.now + 5*time.Second)
+	if isSiteOffline {
+		w.blockUplink(0, w.now+time.Hour)
+	}
+	w.store.setClockError(-time.Hour)
+	w.requireStop(40*time.Second, 10*time.Second)
+}
+
+func TestOnlineSiteKeepsACapAfterAStepBack(t *testing.T) {
+	run := func(w *world) { w.runStepBackBeforeEnd(false) }
+	checkSchedules(t, (*scheduleCount+49)/50, Options{HasSites: true, HasOfflineLimits: true, Features: Features{HasSecondPath: true}, runSequence: run, Properties: safetyProperties})
+}
+
+func TestKnownFaultOfAStepBackThatASiteMisses(t *testing.T) {
+	fault := knownFault{Features{HasSecondPath: true}, func(w *world) { w.runStepBackBeforeEnd(true) }, PropertyCaps, "under a cap of 0 A"}
+	expectFault(t, "step back that a site misses", fault, Options{HasSites: true, HasOfflineLimits: true})
+}

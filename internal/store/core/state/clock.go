@@ -51,6 +51,9 @@ func (s *State) applyClockUpdate(update *wire.ClockUpdate, previous *rulebook.Cl
 	if jumpMicros > 0 {
 		s.delaySteps(jumpMicros)
 	}
+	if backMicros := next.BackSumMicros - previous.Replicated.GetBackSumMicros(); backMicros > 0 {
+		s.totals.NoteStepBack(backMicros)
+	}
 	if update.StepMicros != 0 {
 		s.revision++
 		s.recordAudit(update.TokenId, actionCorrectClock, fmt.Sprintf("%+.3fs", (time.Duration(update.StepMicros)*time.Microsecond).Seconds()))

@@ -235,12 +235,17 @@ func TestOwnerLearnsThatItsDepotHasASite(t *testing.T) {
 
 // The chargers never answer, so the site's successor counts each at its max_amps.
 func TestClosedSiteHoldsNoMoreThanItsRating(t *testing.T) {
-	for _, isTotalNew := range []bool{false, true} {
+	for _, test := range []struct{ isTotalNew, removesSite bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
 		h := newSiteTotalHarness(t)
-		if !isTotalNew {
+		if !test.isTotalNew {
 			h.divideEqually(newTotal(120))
 		}
 		h.requireSaved(newCloseSiteWrite("north"))
+		if test.removesSite {
+			depot := newRatedSiteDepot()
+			depot.HasSite = false
+			h.putDepots(depot)
+		}
 		h.requireSaved(newRuleWrite("utility", "feeder", newTotal(120)))
 		reportCeilings := func() {
 			h.reportDemand("north", &wire.DepotDemand{FixedAmps: new(int32(128))}, &wire.BudgetUsage{Version: h.getBudget("north").Version, HeldAmps: 128, FixedAmps: 128, IsEstimate: true})
@@ -347,4 +352,17 @@ func TestLoweredRatingFreesNothingThatASiteStillHolds(t *testing.T) {
 	depot.Chargers[0].Circuit = "right"
 	h.requireSaved(allowLoosening(newTopologyWrite(nil, depot)))
 	assert.EqualValues(t, 30, h.settleSouth(100))
+}
+
+func TestOtherDepotMakesRoomForASiteThatHasMissedAStepBack(t *testing.T) {
+	h := newSiteTotalHarness(t)
+	h.divideEqually(h.newEndingTotal(time.Hour))
+	h.setOutage(true)
+	h.correctClock(-20 * time.Minute)
+	h.advanceTime(58 * time.Minute)
+	assert.EqualValues(t, 30, h.settleSouth(100))
+	h.advanceTime(70 * time.Second)
+	assert.EqualValues(t, 10, *h.getBudget("south").MaxAmps, "the site ends its budget 20 minutes before the store")
+	h.setOutage(false)
+	h.divideEqually(h.newEndingTotal(time.Hour))
 }

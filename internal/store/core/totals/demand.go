@@ -77,7 +77,9 @@ func (v *Divider) newDepotEstimate(d *fleet.Depot) *depotEstimate {
 		getDemand:             sync.OnceValue(func() *wire.DepotDemand { return v.estimateDemand(d) }),
 	}
 	if d.Summary != nil && v.countsSiteCeilings(d) {
-		estimate.getRatedAmps = sync.OnceValue(func() int32 { return d.GetSiteBounds().GetRatedAmps() + d.SumUnlimitedAmps(nil) })
+		estimate.getRatedAmps = sync.OnceValue(func() int32 {
+			return max(d.GetSiteBounds().GetRatedAmps(), d.Summary.RatingAmps-d.Loads.BaseLoadAmps) + d.SumUnlimitedAmps(nil)
+		})
 	}
 	if !v.Fleet.IsReplaying(migrate.SecondDivision) {
 		estimate.getWorstCaseBaseLoad = sync.OnceValue(d.ComputeWorstCaseBaseLoad)

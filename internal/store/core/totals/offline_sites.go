@@ -66,6 +66,32 @@ func (v *Divider) ForgetEditedReports(d *fleet.Depot, addedAmps int32) {
 	}
 }
 
+// NoteStepBack follows a correction that has set the store's clock back by backMicros. A site
+// that misses it ends each budget that much earlier, so only its next report shows that it has not.
+func (v *Divider) NoteStepBack(backMicros int64) {
+	if v.Fleet.IsReplaying(migrate.ReachableOfflineSites) {
+		return
+	}
+	for _, total := range v.Table.List {
+		schedule := total.Rule.GetSchedule()
+		for _, budget := range total.Budgets {
+			d, report := v.Fleet.Depots[budget.DepotId], getOutdatedReport(budget)
+			if d.Delegation == nil || report == nil {
+				continue
+			}
+			offsetSeconds := v.Rules.GetUTCOffset(d)
+			startMicros := findPhaseStart(schedule, v.Rules.Clock.UnixMicros+backMicros, offsetSeconds, true)
+			endMicros := min(report.EndUnixMicros, findPhaseStart(schedule, startMicros, offsetSeconds, false))
+			if endMicros == rulebook.Never {
+				continue
+			}
+			report.EndUnixMicros = endMicros - backMicros
+			budget.Version, budget.RaisedVersion, budget.ReportedVersion, budget.OutdatedReport = 0, *v.Revision+1, 0, report
+			v.Table.isOutdated = true
+		}
+	}
+}
+
 // renewSiteBudget returns the successor of old in a delegated depot, after the schedule or the phase has changed. The site starts and
 // ends the budget that it has by oldRule until it hears of the successor, so that budget bounds it only as far as the two windows overlap.
 func (v *Divider) renewSiteBudget(d *fleet.Depot, old *wire.Budget, oldRule, rule *wire.Rule, isActive bool) *wire.Budget {

@@ -46,8 +46,9 @@ func (v *Divider) BoundSiteReport(d *fleet.Depot, write *wire.DepotWrite) *wire.
 
 // countsSiteCeilings reports whether a charger counts at the max_amps that a site has stored. For an
 // unreachable OCPP charger no closure ends that (O10), although the site has kept the sum of its limits within the rating.
+// An edit that removes site_node does not end it either. A released depot may have such ceilings from a restore, and its rating bounds those too.
 func (v *Divider) countsSiteCeilings(d *fleet.Depot) bool {
-	return d.AllowsSite() && !v.Fleet.IsReplaying(migrate.ReachableOfflineSites) && !v.Host.IsDepotUnconfirmed(d.ID) &&
+	return !v.Fleet.IsReplaying(migrate.ReachableOfflineSites) && !v.Host.IsDepotUnconfirmed(d.ID) &&
 		slices.ContainsFunc(d.Records, func(r fleet.Record) bool { return r.HasSiteCeilings() })
 }
 
