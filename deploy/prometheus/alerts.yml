@@ -243,6 +243,25 @@ groups:
           summary: "{{ $value }} store members are down, cut off or without a vote."
           runbook: docs/runbook.md#a-store-is-down-or-cut-off
 
+      - alert: AmpgrantStoreMemberBehind
+        expr: >-
+          (ampgrant_store_lag_seconds > 1 and on (job, instance) ampgrant_node_ready == 1)
+          or (ampgrant_records_lag_seconds > 4 and on (job, instance) ampgrant_records_is_ready == 1)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: This store member is {{ $value | humanizeDuration }} behind the others, which can delay a failover.
+          runbook: docs/runbook.md#a-store-is-behind
+
+      # The aggregation keeps the alert through a change of leader.
+      - alert: AmpgrantWritesLimitedByFollower
+        expr: max(max_over_time(ampgrant_store_is_limited_by_follower[1m])) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A store member is too slow for the load, so routine writes are limited to its rate.
+          runbook: docs/runbook.md#a-store-is-behind
+
       # A member with an empty disk needs minutes to copy the records.
       - alert: AmpgrantRecordMemberNotReady
         expr: >-

@@ -325,3 +325,21 @@ tests:
             exp_annotations:
               summary: Depot north has been offline since 2027-01-11 21:00:04 +0000 UTC, and may draw 1000 A. New rules do not reach it.
               runbook: docs/runbook.md#a-site-is-offline
+
+  - name: a lasting lag of either replica fires, and so does a limit that comes and goes
+    interval: 15s
+    input_series:
+      - {series: 'ampgrant_node_ready{instance="store-1"}', values: 1x20}
+      - {series: 'ampgrant_node_ready{instance="store-2"}', values: 1x20}
+      - {series: 'ampgrant_records_is_ready{instance="store-3"}', values: 1x20}
+      - {series: 'ampgrant_store_lag_seconds{instance="store-1"}', values: 0x16 5x3}
+      - {series: 'ampgrant_store_lag_seconds{instance="store-2"}', values: 5x20}
+      - {series: 'ampgrant_records_lag_seconds{instance="store-3"}', values: 5x20}
+      - {series: 'ampgrant_store_is_limited_by_follower{instance="store-1"}', values: 0x8 1 0 1 0 0 1 1 0 1 0 1 0}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing", alertname=~".*Behind|.*Follower"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="AmpgrantStoreMemberBehind", instance="store-2"}', value: 1}
+          - {labels: '{alertname="AmpgrantStoreMemberBehind", instance="store-3"}', value: 1}
+          - {labels: '{alertname="AmpgrantWritesLimitedByFollower"}', value: 1}

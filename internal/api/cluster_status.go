@@ -17,12 +17,18 @@ import (
 // listMembersTimeout is how long unreachable stores delay the cluster's status.
 const listMembersTimeout = time.Second
 
+// A failover that waited for longer than maxHealthyLag would violate P7. The record store's clients wait for 4.5 s.
+const (
+	maxHealthyLag       = time.Second
+	maxHealthyRecordLag = 4 * time.Second
+)
+
 func (s *server) getCluster(ctx context.Context, caller *wire.Token, _ *struct{}) (*output[client.ClusterStatus], error) {
 	d := s.getClusterDirectory()
 	status := client.ClusterStatus{APINode: s.node.Name, HasQuorum: s.store.IsDirectoryFresh()}
 	var calls sync.WaitGroup
-	calls.Go(func() { status.Stores = s.listStores(ctx) })
-	var clockProblems []string
+	var lagProblems, clockProblems []string
+	calls.Go(func() { status.Stores, lagProblems = s.listStores(ctx) })
 	calls.Go(func() { clockProblems = s.listClockProblems(ctx) })
 	responses, sites := s.fetchAllSummaries(ctx, d)
 	calls.Wait()
@@ -63,7 +69,7 @@ func (s *server) getCluster(ctx context.Context, caller *wire.Token, _ *struct{}
 		}
 		return controller
 	})
-	status.Problems = append(listProblems(&status, view.CutOffNodeNames), clockProblems...)
+	status.Problems = append(listProblems(&status, view.CutOffNodeNames), slices.Concat(lagProblems, clockProblems)...)
 	d.addSites(&status, sites, caller)
 	d.addRecovery(&status, caller)
 	status.Healthy = len(status.Problems) == 0
@@ -71,7 +77,7 @@ func (s *server) getCluster(ctx context.Context, caller *wire.Token, _ *struct{}
 }
 
 // listStores returns the last known members as unreachable if no store answers.
-func (s *server) listStores(ctx context.Context) []client.StoreStatus {
+func (s *server) listStores(ctx context.Context) (stores []client.StoreStatus, lagProblems []string) {
 	ctx, cancel := context.WithTimeout(ctx, listMembersTimeout)
 	defer cancel()
 	members, err := s.store.ListMembers(ctx)
@@ -79,7 +85,7 @@ func (s *server) listStores(ctx context.Context) []client.StoreStatus {
 		s.node.Logger.Debug("cannot list the store's members", "error", err)
 		return convertAll(s.storeMembers.Load().GetMembers(), func(member *wire.Member) client.StoreStatus {
 			return client.StoreStatus{StoreMember: client.StoreMember{Name: member.Name, Address: member.Address}, Voter: member.Voter}
-		})
+		}), nil
 	}
 	s.storeMembers.Store(&wire.ListMembersResponse{Members: members})
 	return convertAll(members, func(member *wire.Member) client.StoreStatus {
@@ -94,7 +100,26 @@ func (s *server) listStores(ctx context.Context) []client.StoreStatus {
 			LastIndex:         member.LastIndex,
 			Records:           convertRecordStatus(member.Records),
 		}
-	})
+	}), listLagProblems(members)
+}
+
+// listLagProblems leaves out the members that listProblems names as down or not ready.
+func listLagProblems(members []*wire.Member) (problems []string) {
+	for _, member := range members {
+		if !member.Reachable || member.UnavailableReason != "" {
+			continue
+		}
+		lag, recordLag := time.Duration(member.LagMicros)*time.Microsecond, time.Duration(member.Records.GetLagMicros())*time.Microsecond
+		if member.LimitsWrites {
+			problems = append(problems, fmt.Sprintf("The store node %s is %.1f s behind, so routine writes are limited to its rate.", member.Name, lag.Seconds()))
+		} else if lag > maxHealthyLag {
+			problems = append(problems, fmt.Sprintf("The store node %s is %.1f s behind.", member.Name, lag.Seconds()))
+		}
+		if recordLag > maxHealthyRecordLag && member.Records.UnavailableReason == "" {
+			problems = append(problems, fmt.Sprintf("The record store on %s is %.1f s behind.", member.Name, recordLag.Seconds()))
+		}
+	}
+	return problems
 }
 
 func convertRecordStatus(status *wire.RecordMemberStatus) *client.RecordStoreStatus {

@@ -65,7 +65,8 @@ func (s *server) transferFacts(ctx context.Context) {
 		transferred := previous
 		if previous, copiedAt = pending, time.Now(); term != nil {
 			transferred = pending
-		} else if transferred == nil {
+		} else if transferred == nil || !s.records.IsCurrent(ctx, staleRecordsTimeout) {
+			// From a stale replica it would repeat what is stored, and so lengthen the log that the replica lacks.
 			continue
 		}
 		err := writeFactBatches(ctx, s.records, transferred.BuildAppendBatch)

@@ -30,6 +30,7 @@ type linkGate struct {
 	// refusedAt keeps a lane congested although a refusal has emptied its queue.
 	refusedAt     [laneCount]time.Time
 	waitingWrites map[depotWriter]*proposal
+	failover      failoverGate
 }
 
 // depotWriter is the source of DepotWrites of which each repeats what the unanswered ones before it have (S7).
@@ -51,7 +52,7 @@ func (g *linkGate) isClosed(next *proposal) bool {
 	case laneControl:
 		return next.isFromController && g.controllerRoomBytes <= 0
 	default:
-		return g.routineRoomBytes <= 0
+		return g.routineRoomBytes <= 0 || g.failover.isClosed(next.lane)
 	}
 }
 
@@ -69,8 +70,10 @@ func (p *proposer) isHoldingControllers() bool {
 // measureLinks must be called every timerInterval.
 func (p *proposer) measureLinks() {
 	routineRoomBytes, controllerRoomBytes := p.log.MeasureRoom(maxRoutineLinkDelay), p.log.MeasureRoom(maxControllerLinkDelay)
+	failoverRoomBytes := p.log.MeasureFailoverRoom()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.lanes.gate.failover.setRoom(failoverRoomBytes)
 	p.lanes.gate.routineRoomBytes, p.lanes.gate.controllerRoomBytes = routineRoomBytes, controllerRoomBytes
 	p.refillWindowsLocked()
 	for l := range laneCount {

@@ -101,15 +101,17 @@ func (s *server) listMembers() []*wire.Member {
 	cluster := s.replica.GetStatus()
 	for _, member := range cluster.Members {
 		members = append(members, &wire.Member{
-			Name:       member.Name,
-			Address:    member.Address,
-			Voter:      (member.Healthy && member.State != "learner") || (member.State == "unreachable" && member.RaftID != 0),
-			Leader:     member.Name == cluster.Leader,
-			State:      member.State,
-			LagEntries: member.LagEntries,
-			Version:    member.Version,
-			LastTerm:   member.LastTerm,
-			LastIndex:  member.LastIndex,
+			Name:         member.Name,
+			Address:      member.Address,
+			Voter:        (member.Healthy && member.State != "learner") || (member.State == "unreachable" && member.RaftID != 0),
+			Leader:       member.Name == cluster.Leader,
+			State:        member.State,
+			LagEntries:   member.LagEntries,
+			LagMicros:    member.Lag.Microseconds(),
+			LimitsWrites: member.LimitsWrites,
+			Version:      member.Version,
+			LastTerm:     member.LastTerm,
+			LastIndex:    member.LastIndex,
 		})
 	}
 	return members

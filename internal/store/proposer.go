@@ -143,6 +143,7 @@ func (p *proposer) proposeLocked(next *proposal) error {
 	}
 	p.nextID++
 	p.lanes.gate.chargeBytes(len(next.data))
+	p.lanes.gate.failover.chargeProposal(next, len(next.data))
 	next.entry.ClockUpdate = cmp.Or(next.entry.ClockUpdate, header.ClockUpdate)
 	p.clock.recordProposal(now, next.entry.ClockUpdate)
 	p.zones.markProposed(now)

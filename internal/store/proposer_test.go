@@ -20,10 +20,12 @@ import (
 
 // stalledLog accepts proposals and commits none by itself.
 type stalledLog struct {
-	term        uint64
-	entries     [][]byte
-	err         error
-	urgentCount int
+	// failoverRoomBytes is nil unless a follower lags.
+	failoverRoomBytes *int
+	term              uint64
+	entries           [][]byte
+	err               error
+	urgentCount       int
 	// backlog is nil for near followers.
 	backlog *stream.Backlog
 }
@@ -48,6 +50,13 @@ func (l *stalledLog) MeasureRoom(delay time.Duration) int {
 		return math.MaxInt
 	}
 	return l.backlog.GetRoomBytes(delay)
+}
+
+func (l *stalledLog) MeasureFailoverRoom() int {
+	if l.failoverRoomBytes == nil {
+		return math.MaxInt
+	}
+	return *l.failoverRoomBytes
 }
 
 func (l *stalledLog) ReadIndex(context.Context) error { return l.err }

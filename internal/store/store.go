@@ -65,6 +65,7 @@ type Config struct {
 type replicatedLog interface {
 	Propose(term uint64, data []byte, urgency replica.Urgency) error
 	MeasureRoom(delay time.Duration) int
+	MeasureFailoverRoom() int
 	LacksSpace() bool
 	ReadIndex(ctx context.Context) error
 	GetProof() replica.Proof

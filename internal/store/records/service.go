@@ -134,6 +134,9 @@ func (s service) receiveBatches(ctx context.Context, term *leaderTerm, stream rp
 		if caller.Role == pki.RoleController {
 			reportBytes = sizeBytes
 		}
+		if err := waitForFailoverRoom(ctx, term.group.replica.MeasureFailoverRoom, caller, accepted); err != nil {
+			return err
+		}
 		if batch.results, err = term.submitRequest(ctx, identity, accepted, reportBytes, requests.IsClosing); err != nil {
 			return err
 		}

@@ -165,6 +165,7 @@ func (s *Store) getReplicaStatus() *wire.RecordMemberStatus {
 	}
 	replicaStatus := g.replica.GetStatus()
 	status.State, status.UnavailableReason = replicaStatus.State, replicaStatus.Problem
+	status.LagMicros = replicaStatus.Lag.Microseconds()
 	switch {
 	case !g.isEstablished.Load():
 		status.UnavailableReason = "the record group is being created"

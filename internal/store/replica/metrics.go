@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -27,6 +29,10 @@ func registerMetrics(registry prometheus.Registerer, metricPrefix string, getSta
 	addStatusGauge("raft_commit_index", "The highest committed log index.", func(s Status) float64 { return float64(s.CommitIndex) })
 	addStatusGauge("raft_applied_index", "The highest applied log index.", func(s Status) float64 { return float64(s.AppliedIndex) })
 	addStatusGauge("raft_snapshot_progress_ratio", "Rises from 0 at a snapshot to 1 when the next is due.", func(s Status) float64 { return s.SnapshotProgress })
+	addStatusGauge("lag_seconds", "Age of the oldest entry that another member has applied and this one has not.", func(s Status) float64 { return s.Lag.Seconds() })
+	addStatusGauge("is_limited_by_follower", "1 while this leader admits routine writes only as fast as a slow follower takes them.", func(s Status) float64 {
+		return node.ConvertBool[float64](slices.ContainsFunc(s.Members, func(member MemberStatus) bool { return member.LimitsWrites }))
+	})
 	addStatusGauge("is_recovering", "1 while this node counts toward no quorum because its disk may be old.",
 		func(s Status) float64 { return node.ConvertBool[float64](s.IsRecovering()) })
 	addStatusGauge("stall_ratio", "Share of time for which this node expects to get no processor as a leader.", func(s Status) float64 { return float64(s.StallPercent) / 100 })

@@ -25,8 +25,8 @@ const (
 	// flight bounds the size of the queued messages.
 	peerQueueLength = 2048
 	// maxEnvelopeBytes ends a batch; a single message may be larger.
-	maxEnvelopeBytes   = 1 << 20
-	snapshotChunkBytes = 256 << 10
+	maxEnvelopeBytes   = 256 << 10
+	snapshotChunkBytes = 32 << 10
 	// snapshotStallTimeout ends a transfer in which no chunk gets through.
 	snapshotStallTimeout = 30 * time.Second
 )
@@ -51,13 +51,6 @@ type peerLink struct {
 	queue      chan outgoingMessage
 	// sender is nil while the link has no stream.
 	sender atomic.Pointer[stream.Sender[replicapb.Envelope]]
-	// lastAppend identifies the latest queued append. It needs the replica's mutex.
-	lastAppend appendID
-}
-
-type appendID struct {
-	to, term, index uint64
-	entryCount      int
 }
 
 type outgoingMessage struct {
@@ -78,7 +71,7 @@ func (r *Replica) queueMessages(messages []consensus.Message, links []*peerLink)
 		if message.Raft.GetType() == raftpb.MsgSnap {
 			r.transfers.Go(func() {
 				isDelivered := p != nil && p.deliverSnapshot(outgoing)
-				r.update(func() { r.core.ReportSnapshot(message.Raft, isDelivered) })
+				r.update(func() { r.core.ReportSnapshot(message, isDelivered) })
 			})
 		} else if p != nil {
 			links = append(links, p.enqueue(outgoing))
@@ -127,15 +120,8 @@ func (p *peer) startLink() (*peerLink, error) {
 // enqueue needs the replica's mutex.
 func (p *peer) enqueue(message outgoingMessage) *peerLink {
 	link := p.controlLink
-	if raft := message.Raft; raft.GetType() == raftpb.MsgApp {
+	if message.Raft.GetType() == raftpb.MsgApp {
 		link = p.entryLink
-		// While it probes a follower, Raft repeats its append after each answer to a
-		// heartbeat, which can be faster than the link.
-		id := appendID{raft.GetTo(), raft.GetTerm(), raft.GetIndex(), len(raft.GetEntries())}
-		if id == link.lastAppend && len(link.queue) > 0 {
-			return link
-		}
-		link.lastAppend = id
 	}
 	select {
 	case link.queue <- message:
@@ -188,12 +174,16 @@ func (p *peerLink) streamMessages() error {
 
 // takeEnvelope returns nil if the queue is empty. It replaces the content of buffer by the envelope's messages.
 func (p *peerLink) takeEnvelope(buffer *[]byte) (envelope *replicapb.Envelope) {
-	if *buffer = (*buffer)[:0]; cap(*buffer) > maxEnvelopeBytes {
+	if *buffer = (*buffer)[:0]; cap(*buffer) > 4*maxEnvelopeBytes {
 		*buffer = nil
 	}
 	for len(*buffer) < maxEnvelopeBytes {
 		select {
 		case message := <-p.queue:
+			// A follower would refuse the backlog of an ended term, which would only delay that of the current one.
+			if message.Raft.GetType() == raftpb.MsgApp && message.Raft.GetTerm() < p.replica.term.Load() {
+				continue
+			}
 			if envelope == nil {
 				envelope = p.replica.newEnvelope()
 			}

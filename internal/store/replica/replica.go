@@ -60,9 +60,10 @@ type Replica struct {
 	directory  *disk.Directory
 	markFile   *disk.MarkFile
 	metrics    *metrics
-	// steadyClock and proof are the core's after the latest update.
+	// steadyClock, proof and term are the core's after the latest update.
 	steadyClock atomic.Pointer[clocksync.Steady]
 	proof       atomic.Int32
+	term        atomic.Uint64
 	// lacksSpace is the core's at the latest check. hasSnapshotFailed is set while snapshots do not fit on the disk.
 	lacksSpace, hasSnapshotFailed atomic.Bool
 
@@ -242,6 +243,7 @@ func (r *Replica) update(change func()) {
 	change()
 	r.publishSteadyClock()
 	r.proof.Store(int32(r.core.GetProof()))
+	r.term.Store(r.core.GetTerm())
 	links = r.queueMessages(r.core.TakeMessages(), links)
 	if r.core.HasWrite() {
 		wait.Notify(r.writeSignal)

@@ -145,3 +145,11 @@ func (r *Replica) changeMembers(ctx context.Context, attempt func() error) error
 		}
 	}
 }
+
+// MeasureFailoverRoom returns how many bytes of routine proposals a leader should accept now, so that no follower
+// that its successor would need falls further behind. It is math.MaxInt unless such a follower lags.
+func (r *Replica) MeasureFailoverRoom() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.core.GetFailoverRoom()
+}

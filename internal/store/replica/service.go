@@ -129,7 +129,7 @@ func (r *Replica) receiveSnapshot(from string, stream raftrpc.Raft_SendSnapshotS
 		return status.Errorf(codes.FailedPrecondition, "the snapshot is from cluster %q, but %s is in cluster %q", envelope.GetClusterId(), r.config.Node.Name, own)
 	}
 	err = r.directory.ReceiveSnapshot(messages[0].GetSnapshot().GetMetadata().GetIndex(), func(file io.Writer) error {
-		return copyChunks(file, stream)
+		return r.copyChunks(file, stream)
 	}, func(state io.Reader) error {
 		if prepare := r.config.Group.PrepareSnapshot; prepare != nil {
 			return prepare(stream.Context(), from, state)
@@ -145,7 +145,7 @@ func (r *Replica) receiveSnapshot(from string, stream raftrpc.Raft_SendSnapshotS
 	return r.receive(from, envelope, messages)
 }
 
-func copyChunks(file io.Writer, stream raftrpc.Raft_SendSnapshotServer) error {
+func (r *Replica) copyChunks(file io.Writer, stream raftrpc.Raft_SendSnapshotServer) error {
 	for {
 		chunk, err := stream.Recv()
 		if errors.Is(err, io.EOF) {
@@ -154,6 +154,7 @@ func copyChunks(file io.Writer, stream raftrpc.Raft_SendSnapshotServer) error {
 		if err != nil {
 			return err
 		}
+		r.update(r.core.ReportSnapshotProgress)
 		if _, err := file.Write(chunk.GetData()); err != nil {
 			return err
 		}

@@ -52,7 +52,9 @@ type applierState struct {
 	queued        *replicapb.EntryID
 	configuration *replicapb.Configuration
 	appliedIndex  uint64
-	leadership    Leadership
+	// appliedBytes is the volume of the entries that this process has applied.
+	appliedBytes int
+	leadership   Leadership
 	// catchUpIndex is the lowest last index that any leader has reported since the start or the
 	// latest snapshot from a leader, or 0. The node is not ready until it has applied that far.
 	catchUpIndex uint64
@@ -105,6 +107,9 @@ func (n *Node) FinishTask(task Task) {
 		return
 	}
 	n.applier.appliedIndex = task.Entries[len(task.Entries)-1].GetIndex()
+	for _, entry := range task.Entries {
+		n.applier.appliedBytes += len(entry.GetData())
+	}
 	n.observeApplied(task.Entries)
 	n.releaseReads()
 	n.deliver(task.responses)

@@ -37,6 +37,10 @@ type cluster struct {
 	bypassRecovery bool
 	trace          io.Writer
 	proposalCount  int
+	// outdatedSnapshotCount counts the snapshots that have arrived after their term.
+	outdatedSnapshotCount int
+	// proposalPadding lengthens each proposal.
+	proposalPadding string
 	// checkStep, if set, runs after each step.
 	checkStep func()
 }
@@ -190,7 +194,7 @@ func (c *cluster) findLeader() *machine {
 
 func (c *cluster) propose(m *machine) {
 	c.proposalCount++
-	value := fmt.Sprintf("%s-%d", m.name, c.proposalCount)
+	value := fmt.Sprintf("%s-%d%s", m.name, c.proposalCount, c.proposalPadding)
 	if m.process.Propose(m.process.log.hardState.GetTerm(), []byte(value)) == nil {
 		m.process.proposals = append(m.process.proposals, value)
 	}
@@ -226,6 +230,9 @@ func (c *cluster) step() {
 	for _, packet := range packets {
 		receiver := c.findMachine(packet.To).process
 		isHeld := c.network.isHeld != nil && c.network.isHeld(packet)
+		if receiver != nil && !receiver.isPaused(c.now) && packet.Raft.GetType() == raftpb.MsgSnap && receiver.machine.snapshotDuration > 0 && !packet.sender.hasEnded {
+			receiver.ReportSnapshotProgress()
+		}
 		if isHeld || packet.arrivalTime > c.now || receiver != nil && receiver.isPaused(c.now) {
 			c.network.packets = append(c.network.packets, packet)
 		} else {
@@ -254,6 +261,7 @@ func (c *cluster) send(sender *process, message Message) {
 		if c.random.Float64() < n.outlierRate {
 			packet.arrivalTime += c.drawDuration(8 * electionTimeout)
 		}
+		packet.arrivalTime += c.findMachine(message.To).reserveLink(message.Raft, c.now)
 		n.packets = append(n.packets, packet)
 	}
 }
@@ -264,7 +272,7 @@ func (c *cluster) deliver(packet packet, receiver *process) {
 	isDelivered := receiver != nil && (!sender.hasEnded || receiver.startTime < sender.endTime) &&
 		!c.network.blocked[[2]string{sender.machine.name, packet.To}] && c.random.Float64() >= c.network.lossRate
 	if packet.Raft.GetType() == raftpb.MsgSnap && !sender.hasEnded {
-		defer sender.ReportSnapshot(packet.Raft, isDelivered)
+		defer sender.ReportSnapshot(packet.Message, isDelivered)
 	}
 	if isDelivered {
 		receiver.CheckPeerClock(packet.steady.GetOrigin(), packet.steady.GetSteadyMicros())
@@ -275,6 +283,9 @@ func (c *cluster) deliver(packet packet, receiver *process) {
 		receiver.ReceivePeerStatus(sender.machine.name, packet.clusterID, packet.PeerStatus)
 	case packet.clusterID == receiver.GetClusterID():
 		if packet.Raft.GetType() == raftpb.MsgSnap {
+			if packet.Raft.GetTerm() < receiver.GetTerm() {
+				c.outdatedSnapshotCount++
+			}
 			receiver.snapshots[packet.Raft.GetSnapshot().GetMetadata().GetIndex()] = packet.stateDigest
 		}
 		c.checker.report(receiver.Step(sender.machine.name, packet.Raft))

@@ -100,6 +100,7 @@ func (n *Node) tickLeader() {
 	e.campaignTime = n.now + n.config.ElectionTimeout
 	if n.now >= e.nextHeartbeatTime {
 		e.nextHeartbeatTime = n.now + n.getLeaderTickInterval()
+		n.extendQuorumCheck()
 		n.raft.Tick()
 		n.advance()
 	}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/veltra-depots/ampgrant/internal/store/core/clocksync"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
 )
@@ -25,6 +27,37 @@ type machine struct {
 	// suspendedTime is what only the boot clock has counted. handleResume, if set, runs at the end of a pause.
 	suspendedTime time.Duration
 	handleResume  func()
+	// Unless they are 0, these limit the entries that the machine receives and applies, and give the time of a snapshot's transfer to it.
+	linkBytesPerSecond, applyBytesPerSecond int
+	snapshotDuration                        time.Duration
+	// The link and the state machine are busy until these times.
+	linkFreeTime, applierFreeTime time.Duration
+	receivedSnapshotCount         int
+}
+
+// reserveLink returns how long message, which may be nil, waits for the link to m and occupies it.
+func (m *machine) reserveLink(message *raftpb.Message, now time.Duration) time.Duration {
+	var duration time.Duration
+	switch message.GetType() {
+	case raftpb.MsgSnap:
+		duration = m.snapshotDuration
+		m.receivedSnapshotCount++
+	case raftpb.MsgApp:
+		duration = computeDuration(message.GetEntries(), m.linkBytesPerSecond)
+	default:
+		return 0
+	}
+	m.linkFreeTime = max(m.linkFreeTime, now) + duration
+	return m.linkFreeTime - now
+}
+
+func computeDuration(entries []*raftpb.Entry, bytesPerSecond int) (duration time.Duration) {
+	if bytesPerSecond > 0 {
+		for _, entry := range entries {
+			duration += time.Duration(len(entry.GetData())) * time.Second / time.Duration(bytesPerSecond)
+		}
+	}
+	return duration
 }
 
 // diskImage is immutable, so a copy of it is a backup.
@@ -171,7 +204,8 @@ func (p *process) stepStateMachine(c *cluster) {
 	if len(p.tasks) == 0 {
 		p.tasks = p.TakeTasks()
 	}
-	for len(p.tasks) > 0 && !p.isApplierStalled && c.random.IntN(4) != 0 {
+	for len(p.tasks) > 0 && !p.isApplierStalled && c.now >= p.machine.applierFreeTime && c.random.IntN(4) != 0 {
+		p.machine.applierFreeTime = c.now + computeDuration(p.tasks[0].Entries, p.machine.applyBytesPerSecond)
 		p.runTask(c, p.tasks[0])
 		p.FinishTask(p.tasks[0])
 		p.tasks = p.tasks[1:]

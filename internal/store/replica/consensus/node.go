@@ -14,7 +14,7 @@ import (
 
 const (
 	ticksPerHeartbeat   = 5
-	maxAppendBytes      = 1 << 20
+	maxAppendBytes      = 256 << 10
 	maxInflightMessages = 1024
 	maxInflightBytes    = 16 << 20
 	maxApplyingBytes    = 16 << 20
@@ -105,6 +105,8 @@ type Node struct {
 	checksums checksumState
 	clients   clientState
 	clock     clockState
+	lags      lagHistory
+	catchUp   catchUpState
 }
 
 // New returns a node that starts from stored. mark is nil if there is none.
@@ -133,6 +135,11 @@ func (n *Node) GetClusterID() string {
 	return n.clusterID
 }
 
+// GetTerm returns the highest term that the node has seen.
+func (n *Node) GetTerm() uint64 {
+	return n.log.hardState.GetTerm()
+}
+
 // GetLog returns the index of the snapshot and all entries after it, committed or not.
 // Only a recovering node is sure to have them in memory.
 func (n *Node) GetLog() (snapshotIndex uint64, entries []*raftpb.Entry, err error) {
@@ -153,6 +160,8 @@ func (n *Node) Tick() {
 	if n.raft == nil {
 		return
 	}
+	n.tickLag()
+	n.installOutdatedSnapshot()
 	n.queueSnapshotIfDue()
 	n.dropEntriesIfDue()
 	n.tickElection()
@@ -172,7 +181,14 @@ func (n *Node) Step(from string, message *raftpb.Message) error {
 		return fmt.Errorf("%w: %s holds an acknowledgement of index %d, but the log ends at %d",
 			ErrMarkDisproved, from, message.GetCommit(), n.log.getLast().GetIndex())
 	}
-	n.peers.getOrAdd(from).raftID = message.GetFrom()
+	p := n.peers.getOrAdd(from)
+	if p.raftID = message.GetFrom(); message.GetType() == raftpb.MsgHeartbeatResp || message.GetType() == raftpb.MsgVoteResp {
+		p.answerTime = n.now
+	}
+	if message.GetType() == raftpb.MsgSnap && message.GetTerm() < n.log.hardState.GetTerm() {
+		n.catchUp.outdatedSnapshot = message.GetSnapshot()
+		return nil
+	}
 	if n.election.isYielding && message.GetType() == raftpb.MsgPreVoteResp && !message.GetReject() {
 		return nil
 	}
@@ -207,17 +223,6 @@ func (n *Node) ReportUnreachable(name string) {
 	member := findMember(n.applier.configuration, name)
 	n.raft.ReportUnreachable(member.GetVoterId())
 	n.raft.ReportUnreachable(member.GetLearnerId())
-}
-
-// ReportSnapshot reports the end of the transfer that a MsgSnap asked for.
-func (n *Node) ReportSnapshot(message *raftpb.Message, isDelivered bool) {
-	status := raft.SnapshotFailure
-	if isDelivered {
-		status = raft.SnapshotFinish
-	}
-	if n.raft != nil {
-		n.raft.ReportSnapshot(message.GetTo(), status)
-	}
 }
 
 // TakeMessages returns the messages to send. The slice is valid until the next
@@ -325,16 +330,20 @@ func (n *Node) send(message *raftpb.Message) {
 	if name == "" {
 		return
 	}
+	peer := n.peers.getOrAdd(name)
+	n.stripRepeatedProbe(peer, message)
 	if message.GetType() == raftpb.MsgApp && !n.log.hasUncommittedConfiguration() {
 		// Raft announces each new commit index with an empty append, which would
 		// double the traffic. The next append or heartbeat carries it anyway.
 		// Empty appends also detect loss, so one passes per heartbeat interval.
 		// The commit of a configuration is urgent: it ends a rejoin.
-		peer := n.peers.getOrAdd(name)
 		if len(message.GetEntries()) == 0 && n.now < peer.nextEmptyAppendTime {
 			return
 		}
 		peer.nextEmptyAppendTime = n.now + n.config.HeartbeatInterval
+	}
+	if message.GetType() == raftpb.MsgSnap && !n.startSnapshotTransfer(peer, message) {
+		return
 	}
 	n.outbox = append(n.outbox, Message{To: name, Raft: message})
 }

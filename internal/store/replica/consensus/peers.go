@@ -31,6 +31,12 @@ type peer struct {
 	peerStatus          *replicapb.PeerStatus
 	peerStatusTime      time.Duration
 	nextEmptyAppendTime time.Duration
+	// latestAppend is the latest one with entries.
+	latestAppend appendID
+	// answerTime is that of its latest answer to a heartbeat, or of its vote.
+	answerTime time.Duration
+	// isSendingSnapshot is set from a MsgSnap until ReportSnapshot, in any term.
+	isSendingSnapshot bool
 	// timeout applies while the peer leads. It follows the delays of its peer statuses.
 	timeout detector.AdaptiveTimeout
 	// peerStatusBootMicros is this node's boot clock at the arrival of peerStatus, and
@@ -156,27 +162,29 @@ func (n *Node) tickPeers() {
 
 func (n *Node) buildPeerStatus() *replicapb.PeerStatus {
 	return &replicapb.PeerStatus{
-		Incarnation:        n.recovery.incarnation,
-		State:              n.getState(),
-		RaftId:             n.raftID,
-		HasLostData:        n.recovery.hasLostData,
-		Term:               n.log.hardState.GetTerm(),
-		Last:               n.log.getLast(),
-		Configurations:     slices.Clone(n.log.configurations),
-		Challenge:          n.recovery.challenge,
-		WriteLatencyMicros: n.getWriteLatency().Microseconds(),
-		IsDraining:         n.election.isDraining,
-		StallPercent:       n.getStallPercent(),
-		IsDiskFull:         n.isDiskFull,
-		LacksOtherReplica:  n.otherReplica.isLacking,
-		Version:            n.config.Version,
-		StateChecksum:      n.checksums.latest,
-		EffectHash:         n.checksums.effects,
-		LacksProof:         n.GetProof() != ProofVerified,
-		StableClientCounts: n.clients.counts.Stable,
-		UnixMicros:         n.clock.host.UnixMicros,
-		BootMicros:         n.clock.host.BootMicros,
-		Steady:             n.readSteadyClock(),
+		Incarnation:         n.recovery.incarnation,
+		State:               n.getState(),
+		RaftId:              n.raftID,
+		HasLostData:         n.recovery.hasLostData,
+		Term:                n.log.hardState.GetTerm(),
+		Last:                n.log.getLast(),
+		Configurations:      slices.Clone(n.log.configurations),
+		Challenge:           n.recovery.challenge,
+		WriteLatencyMicros:  n.getWriteLatency().Microseconds(),
+		IsDraining:          n.election.isDraining,
+		StallPercent:        n.getStallPercent(),
+		IsDiskFull:          n.isDiskFull,
+		LacksOtherReplica:   n.otherReplica.isLacking,
+		AppliedIndex:        new(n.applier.appliedIndex),
+		IsReceivingSnapshot: n.now < n.catchUp.receivingEndTime,
+		Version:             n.config.Version,
+		StateChecksum:       n.checksums.latest,
+		EffectHash:          n.checksums.effects,
+		LacksProof:          n.GetProof() != ProofVerified,
+		StableClientCounts:  n.clients.counts.Stable,
+		UnixMicros:          n.clock.host.UnixMicros,
+		BootMicros:          n.clock.host.BootMicros,
+		Steady:              n.readSteadyClock(),
 	}
 }
 

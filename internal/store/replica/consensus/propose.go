@@ -20,7 +20,8 @@ type proposalState struct {
 	held           []*raftpb.Entry
 	unappliedBytes int
 	// isPaced is set from each batch until ReleaseBatch.
-	isPaced bool
+	isPaced        bool
+	failoverLimits [3]failoverLimit
 }
 
 // Propose accepts data for the log if this node leads in term, so that no work of an
@@ -38,6 +39,7 @@ func (n *Node) Propose(term uint64, data []byte) error {
 	}
 	p.held = append(p.held, entry)
 	p.unappliedBytes += getEntryBytes(entry)
+	n.chargeFailoverLimits(len(data))
 	if !p.isPaced {
 		n.advance()
 	}

@@ -36,6 +36,7 @@ const (
 type schedule struct {
 	*cluster
 	memberCount int
+	faults      []fault
 	// weights gives each seed its own mix of faults.
 	weights []int
 	backups map[*machine][]diskImage
@@ -72,11 +73,39 @@ var faults = []fault{
 	{"membership change", (*schedule).changeMembers},
 }
 
+// slowMemberFaults make catch-ups outlast terms.
+var slowMemberFaults = []fault{
+	{"slow link", func(s *schedule, m *machine) { m.linkBytesPerSecond = 200 + s.random.IntN(1000) }},
+	{"slow state machine", func(s *schedule, m *machine) { m.applyBytesPerSecond = 200 + s.random.IntN(1000) }},
+	{"slow snapshot", func(s *schedule, m *machine) {
+		m.snapshotDuration = s.drawDuration(4 * electionTimeout)
+		s.kill(m)
+		s.runLoad(2 * electionTimeout)
+		s.start(m)
+	}},
+	{"pause of the leader", func(s *schedule, _ *machine) {
+		if leader := s.findLeader(); leader != nil {
+			s.pause(leader)
+		}
+	}},
+}
+
+func newSlowMemberSchedule(seed uint64) *schedule {
+	s := newSchedule(seed)
+	s.faults = slices.Concat(faults, slowMemberFaults)
+	repeatCount := 1 + len(s.weights)/len(slowMemberFaults)
+	for index := range slowMemberFaults {
+		s.weights = append(s.weights, slices.Repeat([]int{len(faults) + index}, repeatCount)...)
+	}
+	return s
+}
+
 func newSchedule(seed uint64) *schedule {
 	memberCount := 3 + 2*int(seed%2)
 	s := &schedule{
 		cluster:     newCluster(seed, memberCount, 1),
 		memberCount: memberCount,
+		faults:      faults,
 		backups:     map[*machine][]diskImage{},
 		damaged:     map[*machine]bool{},
 		counts:      map[string]int{},
@@ -105,7 +134,7 @@ func (s *schedule) run() (err error) {
 			s.repair()
 			continue
 		}
-		next, target := faults[s.weights[s.random.IntN(len(s.weights))]], s.drawMachine()
+		next, target := s.faults[s.weights[s.random.IntN(len(s.weights))]], s.drawMachine()
 		if leader := s.findLeader(); leader != nil && s.random.IntN(4) == 0 {
 			target = leader
 		}
@@ -115,7 +144,7 @@ func (s *schedule) run() (err error) {
 	}
 	s.requireProgress()
 	s.counts["acknowledged writes"], s.counts["reads"] = len(s.checker.acknowledged), s.checker.readCount
-	s.counts["terms with a leader"] = len(s.checker.leaders)
+	s.counts["terms with a leader"], s.counts["outdated snapshots"] = len(s.checker.leaders), s.outdatedSnapshotCount
 	return s.checker.violation
 }
 
@@ -153,10 +182,14 @@ func (s *schedule) repair() {
 	}
 	for _, m := range s.machines {
 		if s.random.IntN(4) != 0 {
-			m.maxWriteLatency = 2 * time.Millisecond
+			m.restoreSpeed()
 			s.start(m)
 		}
 	}
+}
+
+func (m *machine) restoreSpeed() {
+	m.maxWriteLatency, m.linkBytesPerSecond, m.applyBytesPerSecond, m.snapshotDuration = 2*time.Millisecond, 0, 0, 0
 }
 
 func (s *schedule) degradeNetwork(*machine) {
@@ -244,7 +277,7 @@ func (s *schedule) isRejoining(m *machine) bool {
 func (s *schedule) requireProgress() {
 	s.healNetwork()
 	for _, m := range s.machines {
-		m.maxWriteLatency = 2 * time.Millisecond
+		m.restoreSpeed()
 	}
 	s.start(s.machines...)
 	previousCount := len(s.checker.acknowledged)
@@ -277,13 +310,22 @@ func (c *cluster) describe() (text string) {
 }
 
 func TestRandomFaultsLoseNothing(t *testing.T) {
+	assert.Positive(t, runSchedules(t, newSchedule)["acknowledged writes"])
+}
+
+func TestRandomFaultsWithSlowMembersLoseNothing(t *testing.T) {
+	assert.Positive(t, runSchedules(t, newSlowMemberSchedule)["outdated snapshots"])
+}
+
+// runSchedules returns the sums of their counts.
+func runSchedules(t *testing.T, buildSchedule func(seed uint64) *schedule) map[string]int {
 	var group errgroup.Group
 	var mutex sync.Mutex
 	totals := map[string]int{}
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		group.Go(func() error {
-			s := newSchedule(seed)
+			s := buildSchedule(seed)
 			assert.NoError(t, s.run(), "replay with -first-seed %d -seed-count 1 -trace-simulation", seed)
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -295,7 +337,7 @@ func TestRandomFaultsLoseNothing(t *testing.T) {
 	}
 	require.NoError(t, group.Wait())
 	t.Log(totals)
-	assert.Positive(t, totals["acknowledged writes"])
+	return totals
 }
 
 // With a member in the middle of a rejoin, the loss of a further minority of disks

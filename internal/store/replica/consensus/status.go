@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -23,6 +24,8 @@ type Status struct {
 	Term         uint64
 	CommitIndex  uint64
 	AppliedIndex uint64
+	// Lag is as in MemberStatus.
+	Lag time.Duration
 	// IsApplying is set while the state machine works on committed entries that it lacks.
 	IsApplying bool
 	// Problem is empty if the node is a voter that knows a leader and has caught up,
@@ -58,6 +61,11 @@ type MemberStatus struct {
 	// LagEntries is how far the member's log was behind the commit index at its
 	// last report.
 	LagEntries uint64
+	// Lag is the age, at the member's last report, of the oldest entry that another member had applied and this one had not.
+	// It is 0 if the member is unreachable.
+	Lag time.Duration
+	// LimitsWrites is set on a leader whose GetFailoverRoom follows this member.
+	LimitsWrites bool
 	// Version, LastTerm and LastIndex are 0 if the member is unreachable.
 	Version             uint32
 	LastTerm, LastIndex uint64
@@ -80,6 +88,7 @@ func (n *Node) GetStatus() Status {
 		Term:                  n.log.hardState.GetTerm(),
 		CommitIndex:           n.log.hardState.GetCommit(),
 		AppliedIndex:          n.applier.appliedIndex,
+		Lag:                   n.getApplyPosition(n.config.Name).lag,
 		IsApplying:            n.isBehindIndex(n.log.hardState.GetCommit()),
 		ChecksumMismatchCount: n.checksums.mismatchCount,
 		GapCount:              n.clock.gapCount,
@@ -119,6 +128,8 @@ func (n *Node) getMemberStatus(member *replicapb.Member) MemberStatus {
 		LastTerm:   peerStatus.GetLast().GetTerm(),
 		LastIndex:  peerStatus.GetLast().GetIndex(),
 
+		Lag:             n.getApplyPosition(member.GetName()).lag,
+		LimitsWrites:    n.isLimitingMember(member.GetName()),
 		HeardBootMicros: heardBootMicros,
 	}
 }

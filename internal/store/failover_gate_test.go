@@ -1,0 +1,31 @@
+package store
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestLaggingFollowerSlowsOnlyRoutineLanesAndStopsNone(t *testing.T) {
+	const duration, sizeBytes = 10 * time.Second, 1000
+	synctest.Test(t, func(t *testing.T) {
+		link := newSlowLink(t, 100<<20)
+		link.log.failoverRoomBytes = new(0)
+		link.runFor(duration, func() {
+			for _, l := range []lane{laneOperator, laneUtility, laneControl, laneReading, laneSafety} {
+				link.submitProposal(l, sizeBytes)
+			}
+		})
+		for _, l := range []lane{laneSafety, laneControl, laneReading} {
+			assert.Empty(t, link.outcomes[l].refusalDelays, "lane %d", l)
+			assert.LessOrEqual(t, slices.Max(link.outcomes[l].commitDelays), timerInterval, "lane %d", l)
+		}
+		for _, l := range []lane{laneOperator, laneUtility} {
+			assert.InEpsilon(t, minFailoverBytesPerSecond*duration.Seconds()/sizeBytes, len(link.outcomes[l].commitDelays), 0.1, "lane %d", l)
+			assert.NotEmpty(t, link.outcomes[l].refusalDelays, "lane %d", l)
+		}
+	})
+}
