@@ -272,11 +272,14 @@ func (x *Attachment) GetLostEpoch() uint64 {
 }
 
 type RelayedStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ConnectionId  uint64                 `protobuf:"varint,1,opt,name=connection_id,json=connectionId,proto3" json:"connection_id,omitempty"`
-	Status        *chargerpb.Status      `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	ConnectionId uint64                 `protobuf:"varint,1,opt,name=connection_id,json=connectionId,proto3" json:"connection_id,omitempty"`
+	Status       *chargerpb.Status      `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	// The connectors and ocpp.handover of status are left out. They are those of the connection's previous Status,
+	// which followed its latest Attachment on this stream.
+	RepeatsDetails bool `protobuf:"varint,3,opt,name=repeats_details,json=repeatsDetails,proto3" json:"repeats_details,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RelayedStatus) Reset() {
@@ -323,6 +326,13 @@ func (x *RelayedStatus) GetStatus() *chargerpb.Status {
 	return nil
 }
 
+func (x *RelayedStatus) GetRepeatsDetails() bool {
+	if x != nil {
+		return x.RepeatsDetails
+	}
+	return false
+}
+
 // RelayDownlink goes from the controller to the gateway.
 type RelayDownlink struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -336,6 +346,8 @@ type RelayDownlink struct {
 	SoleConnectionIds []uint64 `protobuf:"varint,4,rep,packed,name=sole_connection_ids,json=soleConnectionIds,proto3" json:"sole_connection_ids,omitempty"`
 	// Beside ping_number: the latest round trip of a ping, with all queues on its way. Gateways pace handshakes by it.
 	RoundTripMicros int64 `protobuf:"varint,6,opt,name=round_trip_micros,json=roundTripMicros,proto3" json:"round_trip_micros,omitempty"`
+	// Beside ping_number: set by a controller that knows RelayedStatus.repeats_details.
+	AcceptsRepeatedDetails bool `protobuf:"varint,12,opt,name=accepts_repeated_details,json=acceptsRepeatedDetails,proto3" json:"accepts_repeated_details,omitempty"`
 	// The controller's time of day. A gateway serves OCPP chargers only while its own agrees.
 	UnixMicros    int64 `protobuf:"varint,20,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -405,6 +417,13 @@ func (x *RelayDownlink) GetRoundTripMicros() int64 {
 		return x.RoundTripMicros
 	}
 	return 0
+}
+
+func (x *RelayDownlink) GetAcceptsRepeatedDetails() bool {
+	if x != nil {
+		return x.AcceptsRepeatedDetails
+	}
+	return false
 }
 
 func (x *RelayDownlink) GetUnixMicros() int64 {
@@ -688,10 +707,11 @@ const file_ampgrant_wire_v1_relay_proto_rawDesc = "" +
 	"is_standby\x18\x06 \x01(\bR\tisStandby\x12C\n" +
 	"\fcapabilities\x18\a \x03(\x0e2\x1f.ampgrant.charger.v1.CapabilityR\fcapabilities\x12\x1d\n" +
 	"\n" +
-	"lost_epoch\x18\b \x01(\x04R\tlostEpoch\"i\n" +
+	"lost_epoch\x18\b \x01(\x04R\tlostEpoch\"\x92\x01\n" +
 	"\rRelayedStatus\x12#\n" +
 	"\rconnection_id\x18\x01 \x01(\x04R\fconnectionId\x123\n" +
-	"\x06status\x18\x02 \x01(\v2\x1b.ampgrant.charger.v1.StatusR\x06status\"\xa0\x02\n" +
+	"\x06status\x18\x02 \x01(\v2\x1b.ampgrant.charger.v1.StatusR\x06status\x12'\n" +
+	"\x0frepeats_details\x18\x03 \x01(\bR\x0erepeatsDetails\"\xda\x02\n" +
 	"\rRelayDownlink\x12/\n" +
 	"\x06claims\x18\x01 \x03(\v2\x17.ampgrant.wire.v1.ClaimR\x06claims\x12:\n" +
 	"\n" +
@@ -700,7 +720,8 @@ const file_ampgrant_wire_v1_relay_proto_rawDesc = "" +
 	"\vping_number\x18\x03 \x01(\x04R\n" +
 	"pingNumber\x12.\n" +
 	"\x13sole_connection_ids\x18\x04 \x03(\x04R\x11soleConnectionIds\x12*\n" +
-	"\x11round_trip_micros\x18\x06 \x01(\x03R\x0froundTripMicros\x12\x1f\n" +
+	"\x11round_trip_micros\x18\x06 \x01(\x03R\x0froundTripMicros\x128\n" +
+	"\x18accepts_repeated_details\x18\f \x01(\bR\x16acceptsRepeatedDetails\x12\x1f\n" +
 	"\vunix_micros\x18\x14 \x01(\x03R\n" +
 	"unixMicrosJ\x04\b\x05\x10\x06\"\xa1\x02\n" +
 	"\x05Claim\x12\x19\n" +

@@ -101,6 +101,7 @@ func (m *RelayedStatus) CloneVT() *RelayedStatus {
 	}
 	r := new(RelayedStatus)
 	r.ConnectionId = m.ConnectionId
+	r.RepeatsDetails = m.RepeatsDetails
 	if rhs := m.Status; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *chargerpb.Status }); ok {
 			r.Status = vtpb.CloneVT()
@@ -126,6 +127,7 @@ func (m *RelayDownlink) CloneVT() *RelayDownlink {
 	r := new(RelayDownlink)
 	r.PingNumber = m.PingNumber
 	r.RoundTripMicros = m.RoundTripMicros
+	r.AcceptsRepeatedDetails = m.AcceptsRepeatedDetails
 	r.UnixMicros = m.UnixMicros
 	if rhs := m.Claims; rhs != nil {
 		tmpContainer := make([]*Claim, len(rhs))
@@ -389,6 +391,9 @@ func (this *RelayedStatus) EqualVT(that *RelayedStatus) bool {
 	} else if !proto.Equal(this.Status, that.Status) {
 		return false
 	}
+	if this.RepeatsDetails != that.RepeatsDetails {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -452,6 +457,9 @@ func (this *RelayDownlink) EqualVT(that *RelayDownlink) bool {
 		}
 	}
 	if this.RoundTripMicros != that.RoundTripMicros {
+		return false
+	}
+	if this.AcceptsRepeatedDetails != that.AcceptsRepeatedDetails {
 		return false
 	}
 	if this.UnixMicros != that.UnixMicros {
@@ -826,6 +834,16 @@ func (m *RelayedStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RepeatsDetails {
+		i--
+		if m.RepeatsDetails {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Status != nil {
 		if vtmsg, ok := interface{}(m.Status).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -892,6 +910,16 @@ func (m *RelayDownlink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.AcceptsRepeatedDetails {
+		i--
+		if m.AcceptsRepeatedDetails {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.RoundTripMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundTripMicros))
@@ -1324,6 +1352,9 @@ func (m *RelayedStatus) SizeVT() (n int) {
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RepeatsDetails {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1358,6 +1389,9 @@ func (m *RelayDownlink) SizeVT() (n int) {
 	}
 	if m.RoundTripMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RoundTripMicros))
+	}
+	if m.AcceptsRepeatedDetails {
+		n += 2
 	}
 	if m.UnixMicros != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnixMicros))
@@ -2131,6 +2165,26 @@ func (m *RelayedStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatsDetails", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RepeatsDetails = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2364,6 +2418,26 @@ func (m *RelayDownlink) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsRepeatedDetails", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsRepeatedDetails = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnixMicros", wireType)
