@@ -31,6 +31,8 @@ var eventKinds = map[client.EventType]wire.DepotEvent_Kind{
 	client.EventDepotCondition: wire.DepotEvent_KIND_CONDITION,
 }
 
+const deletedEventsDetail = "events of depots after the cursor are no longer kept"
+
 // eventCursor is a position in the audit trail and one in the record group's events.
 type eventCursor struct {
 	auditNumber, eventNumber uint64
@@ -87,7 +89,7 @@ func (s *server) newEventFeed(ctx context.Context, caller *wire.Token, input *ev
 // readPage reads the depots' events first, so that the audit trail has each rule that they name.
 func (f *eventFeed) readPage(ctx context.Context) (eventPage, error) {
 	f.page = eventPage{}
-	query := &wire.EventQuery{TokenDepotIds: f.caller.DepotIds, TokenLabels: f.caller.Labels, DepotId: f.input.Depot, Kinds: []wire.DepotEvent_Kind{wire.DepotEvent_KIND_GAP}}
+	query := &wire.EventQuery{TokenDepotIds: f.caller.DepotIds, TokenLabels: f.caller.Labels, DepotId: f.input.Depot, Tier: f.input.Tier, Kinds: []wire.DepotEvent_Kind{wire.DepotEvent_KIND_GAP}}
 	for selected := range f.types {
 		query.Kinds = append(query.Kinds, eventKinds[selected])
 	}
@@ -148,7 +150,7 @@ func (f *eventFeed) addEvents(stored *wire.EventPage, changes *ruleChanges) {
 		if f.cursor.eventNumber = stored.LastNumber; len(stored.Events) > 0 {
 			f.cursor.eventNumber = stored.Events[0].Number - 1
 		}
-		f.addGap("", "events of depots after the cursor are no longer kept")
+		f.addGap("", deletedEventsDetail)
 	}
 	pendingVersions := map[string][]uint64{}
 	for _, event := range stored.Events {
@@ -173,7 +175,11 @@ func (f *eventFeed) addEvents(stored *wire.EventPage, changes *ruleChanges) {
 		}
 		switch event.Kind {
 		case wire.DepotEvent_KIND_GAP:
-			f.addGap(event.DepotId, "events are missing that an owner of the depot could not save in time")
+			detail := "events are missing that an owner of the depot could not save in time"
+			if event.DepotId == "" {
+				detail = deletedEventsDetail
+			}
+			f.addGap(event.DepotId, detail)
 		case wire.DepotEvent_KIND_RULE_END:
 			f.addRuleEnd(event)
 		default:

@@ -67,6 +67,10 @@ func confineSiteCommand(control Control, depotID string, command *wire.RecordCom
 		latestMicros := events.UnixMicros
 		for _, event := range events.Events {
 			latestMicros = max(latestMicros, event.UnixMicros)
+			if event.ChargerId != "" {
+				isInDepot, _ := control.LocateCharger(event.ChargerId, depotID)
+				event.HasMoved = !isInDepot
+			}
 		}
 		return checkSiteReport(control, depotID, events, latestMicros)
 	}

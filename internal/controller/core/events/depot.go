@@ -72,7 +72,7 @@ func (t *Tracker) ObserveCaps(storeTime unit.StoreTime, view *report.View) {
 			round.Retain(subject)
 			isComplete = false
 		} else if event := round.Observe(subject, state); event != nil {
-			event.ExcessAmps = int32(excessAmps)
+			event.ExcessAmps, event.Tier = int32(excessAmps), rule.Tier
 		}
 	}
 	if round.Finish(); isComplete {

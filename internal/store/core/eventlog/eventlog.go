@@ -21,20 +21,18 @@ import (
 
 // docs/data-formats.md lists the keys.
 const (
-	closedPrefix  = "vc"
-	depotPrefix   = "vd"
-	eventPrefix   = "ve"
-	formerPrefix  = "vf"
-	logKey        = "vl"
-	ruleEndPrefix = "vr"
-	subjectPrefix = "vs"
+	closedPrefix    = "vc"
+	depotPrefix     = "vd"
+	eventPrefix     = "ve"
+	formerPrefix    = "vf"
+	locationPrefix  = "vh"
+	logPrefix       = "vl"
+	ruleEndPrefix   = "vr"
+	subjectPrefix   = "vs"
+	tierEventPrefix = "vt"
 
 	maxReportBytes = 4 << 20
 )
-
-func buildEventKey(number uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte(eventPrefix), number)
-}
 
 func buildKindKey(depotID string, kind wire.DepotEvent_Kind) []byte {
 	return append([]byte(subjectPrefix+depotID), 0, byte(kind))
@@ -65,10 +63,16 @@ type application struct {
 	store            kv.Writer
 	formatVersion    uint32
 	report           *wire.EventReport
-	log              *wire.EventLog
+	logs             map[partition]*wire.EventLog
 	takesLateReports bool
 	// isLate is set if a later owner has reported, and hasDroppedChange once that has superseded a change in this report.
 	isLate, hasDroppedChange bool
+}
+
+func newApplication(store kv.Writer, formatVersion uint32, report *wire.EventReport) (*application, error) {
+	a := &application{store: store, formatVersion: formatVersion, report: report, logs: map[partition]*wire.EventLog{}}
+	_, err := a.getLog(depotPartition)
+	return a, err
 }
 
 // Apply applies a valid report of an entry with formatVersion. After an error, store may hold a part of it.
@@ -82,10 +86,11 @@ func Apply(store kv.Writer, formatVersion uint32, retention Retention, report *w
 	if err != nil || order == reportorder.Repeated || order != reportorder.Latest && !takesLateReports {
 		return err
 	}
-	a := &application{store: store, formatVersion: formatVersion, report: report, log: &wire.EventLog{}, takesLateReports: takesLateReports, isLate: order != reportorder.Latest}
-	if _, err := kv.ReadMessage(store, []byte(logKey), a.log); err != nil {
+	a, err := newApplication(store, formatVersion, report)
+	if err != nil {
 		return err
 	}
+	a.takesLateReports, a.isLate = takesLateReports, order != reportorder.Latest
 	if lacksEvents {
 		if err := a.appendGap(); err != nil {
 			return err
@@ -101,10 +106,7 @@ func Apply(store kv.Writer, formatVersion uint32, retention Retention, report *w
 			return err
 		}
 	}
-	if err := a.deleteOldest(retention); err != nil {
-		return err
-	}
-	return a.saveLog()
+	return a.saveLogs(&retention)
 }
 
 // checkPreviousEpoch reports whether report starts an epoch after an outage of the record store, and the
@@ -124,13 +126,6 @@ func checkPreviousEpoch(store kv.Writer, formatVersion uint32, report *wire.Even
 		_, err = kv.WriteMessage(store, closedKey, &wire.DepotAccount{Epoch: report.Epoch})
 	}
 	return report.FollowsOutage && closed.Epoch < latest.Epoch && latest.Epoch < report.Epoch, err
-}
-
-func (a *application) saveLog() (err error) {
-	if a.log.Count > 0 {
-		_, err = kv.WriteMessage(a.store, []byte(logKey), a.log)
-	}
-	return err
 }
 
 func (a *application) appendGap() error {
@@ -160,13 +155,19 @@ func isOfCharger(kind wire.DepotEvent_Kind) bool {
 	return kind == wire.DepotEvent_KIND_PLUG || kind == wire.DepotEvent_KIND_FAULT
 }
 
-func (a *application) updateSubject(event *wire.DepotEvent) error {
+func (a *application) updateSubject(event *wire.DepotEvent) (err error) {
 	key, stored := buildSubjectKey(a.report.DepotId, event), &wire.DepotEvent{}
 	storesNormalState := a.takesLateReports && isOfCharger(event.Kind)
 	if _, err := kv.ReadMessage(a.store, key, stored); err != nil || event.State == "" && stored.State == "" && !storesNormalState {
 		return err
 	}
-	if a.isLate && (stored.Epoch > a.report.Epoch || !isOfCharger(event.Kind)) {
+	isSuperseded := a.isLate && (stored.Epoch > a.report.Epoch || !isOfCharger(event.Kind))
+	if !isSuperseded {
+		if isSuperseded, err = a.followMove(event); err != nil {
+			return err
+		}
+	}
+	if isSuperseded {
 		a.hasDroppedChange = a.hasDroppedChange || len(a.listChanges(stored, event)) > 0
 		return nil
 	}
@@ -179,7 +180,7 @@ func (a *application) updateSubject(event *wire.DepotEvent) error {
 		return a.store.Delete(key)
 	}
 	event.Epoch = a.report.Epoch
-	_, err := kv.WriteMessage(a.store, key, event)
+	_, err = kv.WriteMessage(a.store, key, event)
 	return err
 }
 
@@ -226,16 +227,5 @@ func (a *application) clearUnreportedSubjects(completion *wire.DepotEvent) (err 
 	for err = cmp.Or(scanErr, err); err == nil && len(unreported) > 0; unreported = unreported[1:] {
 		err = a.updateSubject(unreported[0])
 	}
-	return err
-}
-
-func (a *application) appendEvent(event *wire.DepotEvent) error {
-	if a.log.Count == a.log.DeletedCount {
-		a.log.OldestUnixMicros = event.UnixMicros
-	}
-	a.log.Count++
-	event.Number, event.DepotId, event.Labels, event.Epoch = a.log.Count, a.report.DepotId, a.report.Labels, 0
-	sizeBytes, err := kv.WriteMessage(a.store, buildEventKey(event.Number), event)
-	a.log.SizeBytes += int64(sizeBytes)
 	return err
 }

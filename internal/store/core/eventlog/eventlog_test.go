@@ -161,7 +161,7 @@ func TestDeletedEventsAreAGap(t *testing.T) {
 		assert.GreaterOrEqual(t, first, c.expectedMinimum, name)
 		assert.Len(t, page.Events, int(101-first), name)
 		assert.False(t, f.readPage(&wire.EventQuery{AfterNumber: new(first - 1)}).HasGap, name)
-		value, _ := f.store.Get(buildEventKey(first - 1))
+		value, _ := f.store.Get(depotPartition.buildEventKey(first - 1))
 		assert.Nil(t, value, name)
 	}
 }

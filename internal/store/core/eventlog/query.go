@@ -4,38 +4,76 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
 )
 
 const (
 	maxPageCount = 1000
-	// maxScanCount bounds the events that one query examines.
+	// maxScanCount bounds the events that one query examines in each partition.
 	maxScanCount = 20_000
 )
 
 // ReadPage returns the events of the depots that the caller could access at their time. It does not set the page's GroupId.
-func ReadPage(store kv.Reader, query *wire.EventQuery) (page *wire.EventPage, err error) {
-	log := &wire.EventLog{}
-	if _, err := kv.ReadMessage(store, []byte(logKey), log); err != nil {
+// Deleted events are a KIND_GAP without a depot at the number of the last, or HasGap if no event of the page precedes that.
+func ReadPage(store kv.Reader, query *wire.EventQuery) (*wire.EventPage, error) {
+	counter := &wire.EventLog{}
+	if _, err := kv.ReadMessage(store, depotPartition.getLogKey(), counter); err != nil {
 		return nil, err
 	}
-	if query.AfterNumber == nil || *query.AfterNumber >= log.Count {
-		return &wire.EventPage{LastNumber: log.Count, HasGap: query.GetAfterNumber() > log.Count}, nil
+	if query.AfterNumber == nil || *query.AfterNumber >= counter.Count {
+		return &wire.EventPage{LastNumber: counter.Count, HasGap: query.GetAfterNumber() > counter.Count}, nil
 	}
-	page = &wire.EventPage{LastNumber: max(*query.AfterNumber, log.DeletedCount), HasGap: *query.AfterNumber < log.DeletedCount}
-	token := &wire.Token{DepotIds: query.TokenDepotIds, Labels: query.TokenLabels}
-	scanErr := store.Scan(kv.Range{Start: buildEventKey(page.LastNumber + 1), End: buildEventKey(page.LastNumber + 1 + maxScanCount)}, func(key, value []byte) bool {
+	page := &wire.EventPage{LastNumber: counter.Count}
+	for _, p := range partitions {
+		if err := readPartition(store, p, query, page); err != nil {
+			return nil, err
+		}
+	}
+	page.Events = slices.DeleteFunc(page.Events, func(event *wire.DepotEvent) bool { return event.Number > page.LastNumber })
+	slices.SortFunc(page.Events, func(a, b *wire.DepotEvent) int { return cmp.Compare(a.Number, b.Number) })
+	for len(page.Events) > 0 && page.Events[0].Kind == wire.DepotEvent_KIND_GAP && page.Events[0].DepotId == "" {
+		page.HasGap, page.Events = true, page.Events[1:]
+	}
+	if len(page.Events) > maxPageCount {
+		page.Events, page.LastNumber = page.Events[:maxPageCount], page.Events[maxPageCount-1].Number
+	}
+	page.HasMore = page.LastNumber < counter.Count
+	return page, nil
+}
+
+// readPartition adds the events up to the page's LastNumber, and lowers that if it stops earlier.
+func readPartition(store kv.Reader, p partition, query *wire.EventQuery, page *wire.EventPage) error {
+	hasKind := func(kind wire.DepotEvent_Kind) bool {
+		isOtherTier := kind == wire.DepotEvent_KIND_RULE_END && query.Tier != "" && query.Tier != string(p)
+		return kind == wire.DepotEvent_KIND_GAP || !isOtherTier && (len(query.Kinds) == 0 || slices.Contains(query.Kinds, kind))
+	}
+	hasEnforcements := p != partition(rules.TierOperator) && hasKind(wire.DepotEvent_KIND_ENFORCEMENT)
+	if p != depotPartition && !hasEnforcements && !hasKind(wire.DepotEvent_KIND_RULE_END) {
+		return nil
+	}
+	log := &wire.EventLog{}
+	_, err := kv.ReadMessage(store, p.getLogKey(), log)
+	if err != nil || log.Count <= *query.AfterNumber {
+		return err
+	}
+	if *query.AfterNumber < log.DeletedCount {
+		page.Events = append(page.Events, &wire.DepotEvent{Kind: wire.DepotEvent_KIND_GAP, Number: log.DeletedCount})
+	}
+	token, scannedCount, maxCount := &wire.Token{DepotIds: query.TokenDepotIds, Labels: query.TokenLabels}, 0, len(page.Events)+maxPageCount
+	keys := kv.Range{Start: p.buildEventKey(max(*query.AfterNumber, log.DeletedCount) + 1), End: p.buildEventKey(max(page.LastNumber, log.DeletedCount) + 1)}
+	scanErr := store.Scan(keys, func(key, value []byte) bool {
 		event := &wire.DepotEvent{}
-		err = kv.DecodeValue(key, value, event)
-		hasKind := len(query.Kinds) == 0 || event.Kind == wire.DepotEvent_KIND_GAP || slices.Contains(query.Kinds, event.Kind)
-		if page.LastNumber = event.Number; hasKind && isSelected(event, query.DepotId, token) {
+		if err = kv.DecodeValue(key, value, event); hasKind(event.Kind) && isSelected(event, query.DepotId, token) {
 			event.Labels, event.CoveredDepots, page.Events = nil, nil, append(page.Events, event)
 		}
-		return err == nil && len(page.Events) < maxPageCount
+		if scannedCount++; scannedCount == maxScanCount || len(page.Events) == maxCount {
+			page.LastNumber = event.Number
+		}
+		return err == nil && event.Number < page.LastNumber
 	})
-	page.HasMore = page.LastNumber < log.Count
-	return page, cmp.Or(scanErr, err)
+	return cmp.Or(scanErr, err)
 }
 
 // isSelected takes a depotID of "" for all depots.

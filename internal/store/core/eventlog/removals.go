@@ -31,8 +31,8 @@ func GetRequiredChargerID(state *wire.DepotEvent) string {
 
 // ApplyRemovals returns the subjects of removals.States to their normal states.
 func ApplyRemovals(store kv.Writer, formatVersion uint32, removals *wire.Removals) error {
-	a := &application{store: store, formatVersion: formatVersion, log: &wire.EventLog{}, takesLateReports: true}
-	if _, err := kv.ReadMessage(store, []byte(logKey), a.log); err != nil {
+	a, err := newApplication(store, formatVersion, nil)
+	if err != nil {
 		return err
 	}
 	for _, state := range removals.States {
@@ -43,11 +43,9 @@ func ApplyRemovals(store kv.Writer, formatVersion uint32, removals *wire.Removal
 		if stored.Epoch != state.Epoch || stored.UnixMicros != state.UnixMicros {
 			continue
 		}
-		a.report = &wire.EventReport{DepotId: state.DepotId, Epoch: state.Epoch, Labels: state.Labels}
-		stored.State, stored.UnixMicros = "", removals.UnixMicros
-		if err := a.updateSubject(stored); err != nil {
+		if err := a.endState(state.DepotId, state.Labels, stored, removals.UnixMicros); err != nil {
 			return err
 		}
 	}
-	return a.saveLog()
+	return a.saveLogs(nil)
 }

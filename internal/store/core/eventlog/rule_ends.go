@@ -14,8 +14,8 @@ func ReadRuleEndPosition(store kv.Reader, tier string) (*wire.RuleEndPosition, e
 
 // ApplyRuleEnds logs the events of ends, and saves its position. unixMicros is the time of the entry.
 func ApplyRuleEnds(store kv.Writer, retention Retention, unixMicros int64, ends *wire.RuleEnds) error {
-	a := &application{store: store, report: &wire.EventReport{UnixMicros: unixMicros}, log: &wire.EventLog{}}
-	if _, err := kv.ReadMessage(store, []byte(logKey), a.log); err != nil {
+	a, err := newApplication(store, 0, &wire.EventReport{UnixMicros: unixMicros}) // No behaviour of these events depends on the format version.
+	if err != nil {
 		return err
 	}
 	for _, event := range ends.Events {
@@ -27,8 +27,5 @@ func ApplyRuleEnds(store kv.Writer, retention Retention, unixMicros int64, ends 
 	if _, err := kv.WriteMessage(store, []byte(ruleEndPrefix+ends.Tier), ends.Position); err != nil {
 		return err
 	}
-	if err := a.deleteOldest(retention); err != nil {
-		return err
-	}
-	return a.saveLog()
+	return a.saveLogs(&retention)
 }
