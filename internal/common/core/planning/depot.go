@@ -3,6 +3,7 @@ package planning
 import (
 	"cmp"
 	"sync"
+	"time"
 
 	"github.com/tidwall/btree"
 
@@ -19,9 +20,10 @@ type Depot struct {
 	vehicles                     *btree.BTreeG[*wire.Vehicle]
 	vehicleKeys                  *btree.BTreeG[vehicleKeyEntry]
 
-	settings *wire.PlanSettings
-	tariff   *wire.Tariff
-	tagKey   []byte
+	settings      *wire.PlanSettings
+	tariff        *wire.Tariff
+	tariffHistory *wire.TariffHistory
+	tagKey        []byte
 	// getSortedDepartures is computed on first use.
 	getSortedDepartures func() []*wire.Departure
 }
@@ -85,6 +87,8 @@ func (d *Depot) deleteItem(kind wire.PlanningKind, id string) {
 		d.settings = nil
 	case KindTariff:
 		d.tariff = nil
+	case KindTariffHistory:
+		d.tariffHistory = nil
 	}
 }
 
@@ -103,6 +107,8 @@ func (d *Depot) putItem(item *wire.PlanningItem) {
 		d.settings = item.Settings
 	case KindTariff:
 		d.tariff = item.Tariff
+	case KindTariffHistory:
+		d.tariffHistory = item.TariffHistory
 	}
 }
 
@@ -170,6 +176,17 @@ func (d *Depot) GetTariff() *wire.Tariff {
 	return d.tariff
 }
 
+// LatePriceDuration is how late energy may be reported, and still get a price.
+const LatePriceDuration = 48 * time.Hour
+
+// ListFormerTariffs is valid for at least the last LatePriceDuration.
+func (d *Depot) ListFormerTariffs() []*wire.FormerTariff {
+	if d == nil {
+		return nil
+	}
+	return d.tariffHistory.GetTariffs()
+}
+
 // EncodeAccountingItems returns an update with the items that price a session and name its vehicle.
 func (d *Depot) EncodeAccountingItems() *wire.PlanningUpdate {
 	if d == nil {
@@ -181,6 +198,9 @@ func (d *Depot) EncodeAccountingItems() *wire.PlanningUpdate {
 	}
 	if d.tariff != nil {
 		update.PutItems = append(update.PutItems, &wire.PlanningItem{Tariff: d.tariff})
+	}
+	if d.tariffHistory != nil {
+		update.PutItems = append(update.PutItems, &wire.PlanningItem{TariffHistory: d.tariffHistory})
 	}
 	return update
 }

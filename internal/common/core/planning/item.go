@@ -8,6 +8,8 @@ const (
 	KindVehicle   = wire.PlanningKind_PLANNING_KIND_VEHICLE
 	KindSettings  = wire.PlanningKind_PLANNING_KIND_SETTINGS
 	KindTariff    = wire.PlanningKind_PLANNING_KIND_TARIFF
+	// KindTariffHistory has no name, so no write may have it.
+	KindTariffHistory = wire.PlanningKind_PLANNING_KIND_TARIFF_HISTORY
 )
 
 // Header has what all kinds of items have.
@@ -28,6 +30,8 @@ func GetHeader(item *wire.PlanningItem) Header {
 		return Header{KindSettings, item.Settings.DepotId, item.Settings.DepotId, item.Settings.Version}
 	case item.GetTariff() != nil:
 		return Header{KindTariff, item.Tariff.DepotId, item.Tariff.DepotId, item.Tariff.Version}
+	case item.GetTariffHistory() != nil:
+		return Header{Kind: KindTariffHistory, ID: item.TariffHistory.DepotId, DepotID: item.TariffHistory.DepotId}
 	}
 	return Header{}
 }

@@ -16,8 +16,6 @@ const (
 	reportPeriod = time.Minute
 	// maxReadingCount keeps a report far below the record store's limit.
 	maxReadingCount = 4096
-	// priceDuration is how late energy may be reported, and still get a price.
-	priceDuration = 48 * time.Hour
 	// maxBaseLoadCount is a week of intervals.
 	maxBaseLoadCount = 7 * 96
 )
@@ -93,16 +91,26 @@ func (c *Collector) HasBacklog() bool {
 	return c.hasBacklog
 }
 
-// AddPrices gives a report with readings the prices of the last priceDuration. items may be nil.
+// AddPrices gives a report with readings the prices of the last planning.LatePriceDuration, each by the tariff of its time. items may be nil.
 func AddPrices(report *wire.EnergyReport, items *planning.Depot, location *time.Location) {
 	if len(report.Connectors) == 0 {
 		return
 	}
-	end, tariff := time.UnixMicro(report.UnixMicros), items.GetTariff()
-	report.Currency = tariff.GetCurrency()
-	for _, price := range planning.ListPrices(tariff, end.Add(-priceDuration), end, location) {
-		report.Prices = append(report.Prices, &wire.EnergyPrice{Start: price.Start.UnixMicro(), End: price.End.UnixMicro(), PricePerKwh: float64(price.MicrosPerKWh) / 1e6})
+	report.Currency = items.GetTariff().GetCurrency()
+	start := report.UnixMicros - planning.LatePriceDuration.Microseconds()
+	addTariff := func(tariff *wire.Tariff, end int64) {
+		for _, price := range planning.ListPrices(tariff, time.UnixMicro(start), time.UnixMicro(end), location) {
+			added := &wire.EnergyPrice{Start: price.Start.UnixMicro(), End: price.End.UnixMicro(), PricePerKwh: float64(price.MicrosPerKWh) / 1e6}
+			if report.Prices = append(report.Prices, added); tariff.Currency != report.Currency {
+				added.Currency = tariff.Currency
+			}
+		}
+		start = max(start, end)
 	}
+	for _, former := range items.ListFormerTariffs() {
+		addTariff(former.Tariff, min(former.EndUnixMicros, report.UnixMicros))
+	}
+	addTariff(items.GetTariff(), report.UnixMicros)
 }
 
 // takeReadings takes the queued readings, and with includesLatest also the newest of each running session.

@@ -1,6 +1,7 @@
 package energy
 
 import (
+	"cmp"
 	"math/bits"
 	"sort"
 	"time"
@@ -53,7 +54,7 @@ func distributeEnergy(report *wire.EnergyReport, start, end, energyWh int64, add
 			part.EstimatedWh = part.EnergyWh
 		}
 		if price != nil {
-			part.PricedWh, part.Cost, part.Currency = part.EnergyWh, float64(part.EnergyWh)*price.PricePerKwh/1000, report.Currency
+			part.PricedWh, part.Cost, part.Currency = part.EnergyWh, float64(part.EnergyWh)*price.PricePerKwh/1000, cmp.Or(price.Currency, report.Currency)
 		}
 		if part.EnergyWh > 0 {
 			add(intervalStart, part)

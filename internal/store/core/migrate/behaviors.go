@@ -149,6 +149,8 @@ const (
 	WholeSecondRepeats = Behavior(Version5)
 	// RoundedReadingPower takes the power of a reading from its rounded amperes.
 	RoundedReadingPower = Behavior(Version5)
+	// NoFormerTariffs keeps nothing of a replaced tariff, so its successor prices the energy that is reported late.
+	NoFormerTariffs = Behavior(Version5)
 )
 
 // The behaviours of the record store that end with v0.5.0. They apply by the format version of a record entry.

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/veltra-depots/ampgrant/internal/common/core/planning"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/fleet"
@@ -49,7 +51,11 @@ func (s *State) applyPlanningBatch(write *wire.Write, caller *wire.Token, batch 
 	if refusal != nil || write.DryRun {
 		return &wire.WriteResult{Refusal: refusal}
 	}
-	s.publishPlanningChanges(changes)
+	var historyChanges []plandata.Change
+	if !s.isReplaying(migrate.NoFormerTariffs) {
+		historyChanges = s.planning.RecordFormerTariffs(changes, request.UnixMicros)
+	}
+	s.publishPlanningChanges(slices.Concat(changes, historyChanges))
 	for _, change := range changes {
 		entry := change.BuildAuditEntry()
 		entry.TokenId = write.TokenId

@@ -1,0 +1,81 @@
+package state_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/accounting"
+)
+
+// findPriceAt returns what the owner's report at the present time charges for instant.
+func (h *harness) findPriceAt(instant time.Time) string {
+	report := &wire.EnergyReport{UnixMicros: h.now.UnixMicro(), Connectors: []*wire.ConnectorReadings{{}}}
+	accounting.AddPrices(report, h.getDepot("north").items, time.UTC)
+	index := slices.IndexFunc(report.Prices, func(price *wire.EnergyPrice) bool {
+		return price.Start <= instant.UnixMicro() && instant.UnixMicro() < price.End
+	})
+	if index < 0 {
+		return "none"
+	}
+	if price := report.Prices[index]; price.Currency != "" {
+		return fmt.Sprint(price.PricePerKwh, price.Currency)
+	}
+	return fmt.Sprint(report.Prices[index].PricePerKwh, report.Currency)
+}
+
+func (h *harness) waitMinutes(count int) {
+	for range count {
+		h.now = h.now.Add(time.Minute)
+		h.applyEntry(&wire.Entry{})
+	}
+}
+
+func TestLateReportHasThePricesOfAPromptOne(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		h, promptPrices := newFleetHarness(t), map[time.Time]string{}
+		t.Repeat(map[string]func(*rapid.T){
+			"put": func(t *rapid.T) {
+				tariff := &wire.Tariff{DepotId: "north", Currency: rapid.SampledFrom([]string{"EUR", "EUR", "GBP"}).Draw(t, "currency")}
+				tariff.BaseMicrosPerKwh = rapid.Ptr(rapid.Int64Range(1, 2), true).Draw(t, "base")
+				for start := h.now.Add(time.Duration(rapid.IntRange(-9, 3).Draw(t, "start")) * time.Minute); len(tariff.Prices) < 3; start = start.Add(4 * time.Minute) {
+					price := &wire.DatedPrice{StartUnixMicros: start.UnixMicro(), EndUnixMicros: start.Add(3 * time.Minute).UnixMicro()}
+					price.MicrosPerKwh, tariff.Prices = rapid.Int64Range(3, 9).Draw(t, "price"), append(tariff.Prices, price)
+				}
+				require.Nil(t, h.submitWrite(newPlanningWrite(&wire.PlanningItem{Tariff: tariff})).Refusal)
+			},
+			"delete": func(*rapid.T) {
+				write := newPlanningWrite(&wire.PlanningItem{Tariff: &wire.Tariff{DepotId: "north"}})
+				write.GetPlanning().Operations[0].Item = nil
+				h.submitWrite(write)
+			},
+			"wait": func(*rapid.T) {
+				for range 3 {
+					h.waitMinutes(1)
+					promptPrices[h.now.Add(-time.Second)] = h.findPriceAt(h.now.Add(-time.Second))
+				}
+			},
+			"": func(t *rapid.T) {
+				for instant, expected := range promptPrices {
+					require.Equal(t, expected, h.findPriceAt(instant), "%v ago", h.now.Sub(instant))
+				}
+			},
+		})
+	})
+}
+
+func TestEnergyBeforeTooManyTariffsHasNoPrice(t *testing.T) {
+	h := newFleetHarness(t)
+	start := h.now
+	for index := range int64(100) {
+		h.submitWrite(newPlanningWrite(&wire.PlanningItem{Tariff: &wire.Tariff{DepotId: "north", Currency: "EUR", BaseMicrosPerKwh: new(index * 1e6)}}))
+		h.waitMinutes(1)
+	}
+	require.Equal(t, "none", h.findPriceAt(start.Add(time.Second)))
+	require.Equal(t, "50EUR", h.findPriceAt(start.Add(50*time.Minute+time.Second)))
+}
