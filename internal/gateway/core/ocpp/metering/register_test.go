@@ -85,3 +85,21 @@ func TestSampleIsRequestedOnceAVehicleHasChargedWithoutOne(t *testing.T) {
 	meters.RecordTrigger(startedAt.Add(135 * time.Second))
 	require.False(t, needsSampleAfter(140))
 }
+
+func TestNewestRegisterAndStateOfChargeCountInAnyOrder(t *testing.T) {
+	formatElement := func(minute, value int, context string) string {
+		return fmt.Sprintf(`{"timestamp":%q,"sampledValue":[{"value":"%d","context":%q},{"value":"%[2]d","context":%[3]q,"measurand":"SoC"}]}`,
+			codec.FormatTime(startedAt.Add(time.Duration(minute)*time.Minute)), value, context)
+	}
+	for _, elements := range [][2]string{
+		{formatElement(1, 40, "Sample.Periodic"), formatElement(2, 80, "Sample.Periodic")},
+		{formatElement(2, 40, "Sample.Clock"), formatElement(2, 80, "Transaction.End")},
+		{formatElement(2, 40, "Sample.Clock"), formatElement(1, 80, "Transaction.End")},
+	} {
+		for _, list := range []string{elements[0] + "," + elements[1], elements[1] + "," + elements[0]} {
+			values, err := metering.ParseValues([]byte("[" + list + "]"))
+			require.NoError(t, err)
+			require.Equal(t, metering.Reading{RegisterWh: new(80.0), StateOfChargePercent: new(int32(80))}, values.GetReading(), list)
+		}
+	}
+}

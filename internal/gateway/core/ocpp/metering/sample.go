@@ -116,6 +116,8 @@ type samples struct {
 	registers, startRegisters registerValues
 	// stateOfChargePercent is 0 without one.
 	stateOfChargePercent int32
+	// isFinal is set if a register or the state of charge has the context Transaction.End.
+	isFinal bool
 	// problem describes a sample of the current or the power that cannot be read.
 	problem string
 }
@@ -137,7 +139,7 @@ func (m *samples) addSample(s *sample) {
 	case isMeasurand("SoC"):
 		// The list at the end of a transaction may repeat the value from its start.
 		if percent, isNumber := codec.Text(strings.TrimRight(string(s.Value), "% ")).ParseNumber(); isNumber && (s.Context != "Transaction.Begin" || m.stateOfChargePercent == 0) {
-			m.stateOfChargePercent = ConvertPercent(percent)
+			m.stateOfChargePercent, m.isFinal = ConvertPercent(percent), m.isFinal || s.Context == "Transaction.End"
 		}
 	case s.Phase == "N":
 		if isValid && isCurrent {
@@ -161,6 +163,7 @@ func (m *samples) addSample(s *sample) {
 		m.startRegisters.addSample(s.Location, phaseIndex, value)
 	default:
 		m.registers.addSample(s.Location, phaseIndex, value)
+		m.isFinal = m.isFinal || s.Context == "Transaction.End"
 	}
 }
 
@@ -169,6 +172,24 @@ type Values struct {
 	samples
 	// Timestamp is that of the last element, and loadTimestamp that of load.
 	Timestamp, loadTimestamp codec.Text
+	// These are of the elements that have given registers and stateOfChargePercent.
+	registerPosition, percentPosition elementPosition
+}
+
+// elementPosition orders the elements of a list, which the schemas do not.
+type elementPosition struct {
+	timestamp codec.Text
+	isFinal   bool
+}
+
+// isBefore is false if either timestamp is unknown, so the order of the list then applies.
+func (p elementPosition) isBefore(other elementPosition) bool {
+	if p.isFinal != other.isFinal || other.timestamp == "" || p.timestamp == other.timestamp {
+		return other.isFinal && !p.isFinal
+	}
+	sampledAt, _ := p.timestamp.ParseTimestamp()
+	otherSampledAt, _ := other.timestamp.ParseTimestamp()
+	return !sampledAt.IsZero() && sampledAt.Before(otherSampledAt)
 }
 
 type meterValue struct {
@@ -188,9 +209,17 @@ func ParseValues(list jsontext.Value) (*Values, error) {
 func (m *Values) addValue(value *meterValue) {
 	added := &value.Samples
 	m.Timestamp, m.problem = value.Timestamp, cmp.Or(added.problem, m.problem)
-	m.stateOfChargePercent = cmp.Or(added.stateOfChargePercent, m.stateOfChargePercent)
+	position := elementPosition{value.Timestamp, added.isFinal}
+	if added.stateOfChargePercent != 0 && !position.isBefore(m.percentPosition) {
+		m.stateOfChargePercent, m.percentPosition = added.stateOfChargePercent, position
+	}
 	m.startRegisters.addElement(&added.startRegisters)
-	m.registers.addElement(&added.registers)
+	// The elements of single phases are merged by their highest values, in any order.
+	isOlder := added.registers.rank == m.registers.rank && (added.registers.hasTotal || m.registers.hasTotal) && position.isBefore(m.registerPosition)
+	if added.registers.exists() && added.registers.rank >= m.registers.rank && !isOlder {
+		m.registers.addElement(&added.registers)
+		m.registerPosition = position
+	}
 	if added.load == (load{}) {
 		return
 	}
