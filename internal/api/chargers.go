@@ -48,6 +48,10 @@ func (s *server) listChargers(ctx context.Context, caller *wire.Token, input *li
 			list.NextAfter = depotID + "/"
 			break
 		}
+		if entry := entries[depotID]; input.Depot == "" && (entry.Outage != nil || entry.Owner == "") {
+			list.UnreportedDepots = append(list.UnreportedDepots, depotID)
+			continue
+		}
 		status, err := s.fetchDepotStatus(ctx, &wire.GetDepotRequest{DepotId: depotID})
 		if err != nil {
 			return nil, err

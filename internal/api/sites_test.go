@@ -156,3 +156,17 @@ func TestOnlyAnAdminClosesASiteAndOnlyASilentOne(t *testing.T) {
 
 	f.waitForNorth(func(north client.DepotSummary) bool { return north.Owner == "controller-1" && north.Outage == nil })
 }
+
+func TestOfflineDepotIsNamedInTheListOfChargers(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	_, epoch := f.startSite(nil)
+	f.startOutage(epoch, time.Now())
+
+	list, err := f.admin.ListChargers(t.Context(), client.ChargerFilter{})
+	require.NoError(t, err)
+	require.Len(t, list.Chargers, 1)
+	assert.Equal(t, "s1", list.Chargers[0].ID)
+	assert.Contains(t, f.send(token.RoleAdmin, "GET /v1/chargers", "").body, `"unreported_depots":["north"]`)
+	assert.Equal(t, http.StatusServiceUnavailable, f.send(token.RoleAdmin, "GET /v1/chargers?depot=north", "").status)
+}

@@ -4,8 +4,9 @@ import "context"
 
 // ChargerList is a page of the fleet's chargers.
 type ChargerList struct {
-	Chargers  []ChargerStatus `json:"chargers" doc:"By depot, then by id"`
-	NextAfter string          `json:"next_after,omitempty" doc:"The after of the next page. It is absent on the last, and may follow a short or empty page"`
+	Chargers         []ChargerStatus `json:"chargers" doc:"By depot, then by id"`
+	UnreportedDepots []string        `json:"unreported_depots,omitempty" doc:"The depots of this page whose chargers are missing, because they are offline or have no owner"`
+	NextAfter        string          `json:"next_after,omitempty" doc:"The after of the next page. It is absent on the last, and may follow a short or empty page"`
 }
 
 // ChargerFilter selects a page of chargers. A zero field has its default.
