@@ -5,11 +5,14 @@ import (
 	"context"
 	"encoding/base64"
 	"fmt"
+	"io"
 	"net/http"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
+	"github.com/veltra-depots/ampgrant/internal/api/httploop"
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/client"
@@ -29,6 +32,7 @@ type energyStore interface {
 func (s *server) registerEnergyOperations(r *router) {
 	register(r, operation{id: "get-depot-energy", route: "GET /v1/depots/{id}/energy", summary: "Get a depot's energy, cost and peak by quarters of an hour"}, s.getEnergy)
 	register(r, operation{id: "get-depot-energy-csv", route: "GET /v1/depots/{id}/energy.csv", summary: "Get a depot's energy as CSV", fileType: csvContentType}, s.exportEnergy)
+	register(r, operation{id: "list-recorded-depots", route: "GET /v1/energy/depots", summary: "List the depots of a period, by the labels of that time"}, s.listRecordedDepots)
 	register(r, operation{id: "list-sessions", route: "GET /v1/sessions", summary: "List charging sessions"}, s.listSessions)
 	register(r, operation{id: "list-sessions-csv", route: "GET /v1/sessions.csv", summary: "List charging sessions as CSV", fileType: csvContentType}, s.exportSessions)
 }
@@ -81,16 +85,26 @@ func (s *server) queryEnergy(ctx context.Context, caller *wire.Token, query *wir
 }
 
 func convertEnergy(amount *wire.EnergyAmount) client.Energy {
-	energy := client.Energy{EnergyWh: amount.GetEnergyWh(), EstimatedWh: amount.GetEstimatedWh()}
+	energy := client.Energy{EnergyWh: amount.GetEnergyWh(), EstimatedWh: amount.GetEstimatedWh(), UnpricedWh: amount.GetEnergyWh() - amount.GetPricedWh()}
 	if amount.GetPricedWh() > 0 {
-		energy.Cost, energy.Currency, energy.UnpricedWh = new(client.RoundCost(amount.Cost)), amount.Currency, amount.EnergyWh-amount.PricedWh
+		energy.Cost, energy.Currency = new(client.RoundCost(amount.Cost)), amount.Currency
 	}
 	return energy
 }
 
-func startCSVResponse(response huma.Context) {
+// writeCSVResponse gives the client an error unless write succeeds, since the first rows of a file look like a whole one.
+func writeCSVResponse(response huma.Context, write func(io.Writer) error) {
+	request, writer := humago.Unwrap(response)
+	isComplete := false
+	if !request.ProtoAtLeast(1, 1) { // It has no last chunk to omit.
+		finish := httploop.ResetUnlessComplete(request.Context())
+		defer func() { finish(isComplete) }()
+	}
 	response.SetHeader("Content-Type", csvContentType+"; charset=utf-8")
 	response.SetStatus(http.StatusOK)
+	if isComplete = write(response.BodyWriter()) == nil && http.NewResponseController(writer).Flush() == nil; !isComplete {
+		panic(http.ErrAbortHandler)
+	}
 }
 
 type energyInput struct {
@@ -127,10 +141,7 @@ func (s *server) exportEnergy(ctx context.Context, caller *wire.Token, input *en
 	if err != nil {
 		return nil, err
 	}
-	return &huma.StreamResponse{Body: func(response huma.Context) {
-		startCSVResponse(response)
-		_ = energy.Body.WriteCSV(response.BodyWriter()) // A failure means that the client has left.
-	}}, nil
+	return &huma.StreamResponse{Body: func(response huma.Context) { writeCSVResponse(response, energy.Body.WriteCSV) }}, nil
 }
 
 // SessionParameters select sessions by their start.
@@ -199,13 +210,14 @@ func (s *server) exportSessions(ctx context.Context, caller *wire.Token, input *
 	if err != nil {
 		return nil, err
 	}
-	return &huma.StreamResponse{Body: func(response huma.Context) {
-		startCSVResponse(response)
-		for writer := client.NewSessionCSVWriter(response.BodyWriter()); writer.WriteSessions(convertAll(page.Sessions, convertSession)) == nil && len(page.NextAfter) > 0; {
-			query.After = page.NextAfter
-			if page, err = s.store.QueryEnergy(response.Context(), query); err != nil {
-				panic(http.ErrAbortHandler) // The response then lacks its last chunk, so the client gets an error.
+	writePages := func(body io.Writer) (err error) {
+		for writer := client.NewSessionCSVWriter(body); err == nil; page, err = s.store.QueryEnergy(ctx, query) {
+			if err := writer.WriteSessions(convertAll(page.Sessions, convertSession)); err != nil || len(page.NextAfter) == 0 {
+				return err
 			}
+			query.After = page.NextAfter
 		}
-	}}, nil
+		return err
+	}
+	return &huma.StreamResponse{Body: func(response huma.Context) { writeCSVResponse(response, writePages) }}, nil
 }

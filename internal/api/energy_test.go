@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"testing"
 	"time"
@@ -97,6 +99,7 @@ func TestInvalidEnergyQueriesAreRefused(t *testing.T) {
 		"GET /v1/depots/unknown/energy":                    http.StatusNotFound,
 		"GET /v1/sessions?depot=unknown":                   http.StatusNotFound,
 		"GET /v1/sessions?depot=a%00b":                     http.StatusUnprocessableEntity,
+		"GET /v1/energy/depots?label=region":               http.StatusUnprocessableEntity,
 		"GET /v1/sessions?after=*":                         http.StatusUnprocessableEntity,
 		"GET /v1/sessions?limit=10001":                     http.StatusUnprocessableEntity,
 		"GET /v1/sessions?from=yesterday":                  http.StatusUnprocessableEntity,
@@ -106,4 +109,41 @@ func TestInvalidEnergyQueriesAreRefused(t *testing.T) {
 	} {
 		assert.Equal(t, expected, f.send(token.RoleViewer, route, "").status, route)
 	}
+}
+
+func TestEnergyWithoutAnyPriceIsUnpriced(t *testing.T) {
+	var output bytes.Buffer
+	session := convertSession(&wire.ChargingSession{Amount: &wire.EnergyAmount{EnergyWh: 9000}})
+	assert.EqualValues(t, 9000, session.UnpricedWh)
+	require.NoError(t, client.NewSessionCSVWriter(&output).WriteSessions([]client.ChargingSession{session}))
+	assert.Contains(t, output.String(), ",9000,0,,,9000\r\n")
+}
+
+func TestAbortedExportOverHTTP10IsAnError(t *testing.T) {
+	for _, failsLaterPages := range []bool{false, true} {
+		f := newEnergyFixture(t, exportPageCount+1, failsLaterPages)
+		connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", f.address)
+		require.NoError(t, err)
+		_, err = fmt.Fprintf(connection, "GET /v1/sessions.csv?from=2026-07-01T00:00:00Z HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n", f.admin.Token)
+		require.NoError(t, err)
+		response, err := io.ReadAll(connection)
+		if assert.Equal(t, failsLaterPages, err != nil, err); !failsLaterPages {
+			assert.Equal(t, exportPageCount+1, bytes.Count(response, []byte(",finished,")))
+		}
+		require.NoError(t, connection.Close())
+	}
+}
+
+func TestRemovedDepotIsListedForItsTimeAndLabels(t *testing.T) {
+	f, period := newEnergyFixture(t, 1, false), client.Period{From: energyStart.Add(-time.Hour), Until: energyStart.Add(time.Hour)}
+	list, err := f.admin.ListRecordedDepots(t.Context(), map[string]string{"region": "far"}, period)
+	require.NoError(t, err)
+	assert.Equal(t, []client.RecordedDepot{{ID: "removed", Periods: []client.RecordedPeriod{{From: period.From, Until: energyStart.Add(15 * time.Minute)}}}}, list.Depots)
+
+	list, err = f.admin.ListRecordedDepots(t.Context(), map[string]string{"region": "near"}, period)
+	require.NoError(t, err)
+	assert.Empty(t, list.Depots)
+	list, err = f.createClient(client.TokenSpec{ID: "near", Role: token.RoleViewer, Depots: []string{"other"}}).ListRecordedDepots(t.Context(), nil, period)
+	require.NoError(t, err)
+	assert.Empty(t, list.Depots)
 }

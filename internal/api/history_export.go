@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/json"
+	"io"
 	"net/http"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -34,8 +35,8 @@ func (p *historyPage) convertIntervals(yield func(client.CapInterval) bool) {
 }
 
 func writeHistoryCSV(response huma.Context, page *historyPage) error {
-	startCSVResponse(response)
-	return client.WriteIntervalsCSV(response.BodyWriter(), page.convertIntervals)
+	writeCSVResponse(response, func(body io.Writer) error { return client.WriteIntervalsCSV(body, page.convertIntervals) })
+	return nil
 }
 
 func writeHistoryJSON(response huma.Context, page *historyPage) error {

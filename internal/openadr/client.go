@@ -107,7 +107,7 @@ func (c *Client) listDepots(ctx context.Context) ([]client.DepotSummary, error) 
 		return depot.ID != c.Scope.Depot && (c.Scope.Depot != "" || !c.Scope.MatchesLabels(depot.Labels))
 	})
 	if c.Scope.Depot != "" && len(depots) == 0 {
-		// A removed depot keeps its records.
+		// The write of its prices then says that the depot does not exist.
 		depots = append(depots, client.DepotSummary{DepotHeader: client.DepotHeader{ID: c.Scope.Depot}})
 	}
 	slices.SortFunc(depots, func(a, b client.DepotSummary) int { return strings.Compare(a.ID, b.ID) })

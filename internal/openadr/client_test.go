@@ -154,6 +154,22 @@ func TestReportFollowsLateEnergyButNoOtherDepots(t *testing.T) {
 	})
 }
 
+func TestReportHasTheDepotsWithTheLabelsOfItsTime(t *testing.T) {
+	for hasLabelsNow, expectedKWh := range map[bool]float64{false: 10, true: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			w, c := newFakeWorld(t)
+			w.pastEvents = []json.RawMessage{newEnvelope("reported", time.Now().Add(-time.Hour), `, "reportDescriptors": [{"payloadType": "USAGE", "aggregate": true}]`, 1)}
+			if w.quarterWatts = 40_000; hasLabelsNow {
+				w.labelledFrom = time.Now()
+			} else {
+				w.depot.Labels = nil
+			}
+			require.NoError(t, c.pollReports(t.Context()))
+			assert.Equal(t, []payload{{"USAGE", []any{expectedKWh}}}, w.reports[0].listPayloads())
+		})
+	}
+}
+
 func TestReportKeepsItsMarkAfterARestartAndWithoutAMeter(t *testing.T) {
 	for _, maxBaseLoadAmps := range []int32{0, 100} {
 		synctest.Test(t, func(t *testing.T) {

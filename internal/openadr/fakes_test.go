@@ -28,6 +28,7 @@ type fakeWorld struct {
 	maxRuleCount    int
 	refusedWatts    int32
 	depot           client.DepotSummary
+	labelledFrom    time.Time
 	quarterWatts    int64
 	maxBaseLoadAmps int32
 
@@ -38,6 +39,7 @@ type fakeWorld struct {
 
 func newFakeWorld(t *testing.T) (*fakeWorld, *Client) {
 	w := &fakeWorld{t: t, rules: map[string]client.RuleEntry{}, maxRuleCount: 16}
+	w.labelledFrom = time.Now().Add(-horizon)
 	w.depot.ID, w.depot.Labels = "north", map[string]string{"feeder": "f7"}
 	fakeClient, original := &http.Client{Transport: w, Timeout: requestTimeout}, httpClient
 	httpClient = fakeClient
@@ -101,6 +103,9 @@ func (w *fakeWorld) answerRequest(request *http.Request) any {
 		return sent
 	case "GET /v1/depots":
 		return client.DepotList{Depots: []client.DepotSummary{w.depot}}
+	case "GET /v1/energy/depots":
+		assert.Equal(w.t, "feeder=f7", request.FormValue("label"))
+		return client.RecordedDepotList{Depots: []client.RecordedDepot{{ID: "north", Periods: []client.RecordedPeriod{{From: w.labelledFrom, Until: distantFuture}}}}}
 	case "GET /v1/depots/north/energy":
 		start, err := time.Parse(time.RFC3339, request.FormValue("from"))
 		assert.NoError(w.t, err)

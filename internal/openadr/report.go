@@ -55,9 +55,19 @@ func (r *report) hasSameValues(other *report) bool {
 
 // depotEnergy is what is recorded of one depot.
 type depotEnergy struct {
+	// RecordedDepot has the times at which it was in the scope.
+	client.RecordedDepot
 	intervals []client.EnergyInterval
 	// hasBaseLoad is set if the root circuit has other loads, which only a meter's readings record.
 	hasBaseLoad, isIncomplete bool
+}
+
+// measureSelectedTime returns for how much of whole the depot was in the scope.
+func (d depotEnergy) measureSelectedTime(whole period) (duration time.Duration) {
+	for _, selected := range d.Periods {
+		duration += max(min(selected.Until.Sub(whole.start), whole.end.Sub(whole.start))-max(selected.From.Sub(whole.start), 0), 0)
+	}
+	return duration
 }
 
 func buildResourceReport(name, payloadType string, intervals []datedInterval, depots ...depotEnergy) resourceReport {
@@ -66,9 +76,12 @@ func buildResourceReport(name, payloadType string, intervals []datedInterval, de
 		var sumWatts, estimatedWh int64
 		isIncomplete := false
 		for _, recorded := range depots {
-			unmeteredDuration := dated.end.Sub(dated.start)
+			unmeteredDuration := recorded.measureSelectedTime(dated.period)
+			if unmeteredDuration == 0 {
+				continue
+			}
 			for _, quarter := range recorded.intervals {
-				if !dated.overlaps(period{quarter.Start, quarter.Start.Add(recordInterval)}) {
+				if covered := (period{quarter.Start, quarter.Start.Add(recordInterval)}); !dated.overlaps(covered) || recorded.measureSelectedTime(covered) == 0 {
 					continue
 				}
 				if sumWatts, estimatedWh = sumWatts+quarter.TotalWatts, estimatedWh+quarter.EstimatedWh; quarter.BaseLoadWatts != nil {

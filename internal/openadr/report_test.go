@@ -84,10 +84,11 @@ func TestReportHasTheMeanPowerOrTheEnergyOfEachInterval(t *testing.T) {
 	start := testNow.Truncate(time.Hour)
 	intervals := []datedInterval{{interval: &interval{ID: 7}, period: period{start, start.Add(2 * recordInterval)}}}
 	recorded := []client.EnergyInterval{{Start: start, TotalWatts: 40_000}, {Start: start.Add(recordInterval), TotalWatts: 20_000}, {Start: start.Add(2 * recordInterval), TotalWatts: 1}}
+	depot := depotEnergy{RecordedDepot: client.RecordedDepot{Periods: []client.RecordedPeriod{{From: start, Until: distantFuture}}}, intervals: recorded}
 	for payloadType, expected := range map[string]float64{"DEMAND": 30, "USAGE": 15} {
 		assert.Equal(t, []interval{{7, intervalPeriod{"2027-03-01T12:00:00Z", "PT30M"}, []payload{{payloadType, []any{expected}}}}},
-			buildResourceReport("north", payloadType, intervals, depotEnergy{intervals: recorded}).Intervals)
+			buildResourceReport("north", payloadType, intervals, depot).Intervals)
 	}
 	recorded[0].EstimatedWh = 1
-	assert.Contains(t, buildResourceReport("north", "USAGE", intervals, depotEnergy{intervals: recorded}).Intervals[0].Payloads, payload{typeDataQuality, []any{qualityEstimated}})
+	assert.Contains(t, buildResourceReport("north", "USAGE", intervals, depot).Intervals[0].Payloads, payload{typeDataQuality, []any{qualityEstimated}})
 }

@@ -23,11 +23,8 @@ type reporter struct {
 	incompleteAt map[string]time.Time
 	// observedSince is the start of the uninterrupted polls, or zero after a failed one.
 	observedSince time.Time
-	depotIDs      []string
-	// depotsChangedAt is when depotIDs last differed from the previous poll's.
-	depotsChangedAt time.Time
-	// recorded is by depot id, and is read anew in each poll.
-	recorded map[string]depotEnergy
+	// recorded is in id order, and is read anew in each poll.
+	recorded []depotEnergy
 }
 
 // dueReport is one report that an event requests.
@@ -77,7 +74,7 @@ func (c *Client) pollReports(ctx context.Context) error {
 		}
 	}
 	if len(dueByEventID) > 0 {
-		if err := c.readEnergy(ctx, span); err != nil {
+		if err := c.readEnergy(ctx, client.Period{From: span.start, Until: span.end}); err != nil {
 			return errors.Join(append(errs, fmt.Errorf("no report is sent, because the energy cannot be read: %w", err))...)
 		}
 	}
@@ -89,39 +86,52 @@ func (c *Client) pollReports(ctx context.Context) error {
 	return errors.Join(errs...)
 }
 
+// observeDepots also follows those that lack the labels now, since they may have had them.
 func (c *Client) observeDepots(ctx context.Context) error {
-	depots, err := c.listDepots(ctx)
+	list, err := c.API.ListDepots(ctx)
 	if err != nil {
 		return err
 	}
-	previous, previousIDs := c.reporter.incompleteAt, c.reporter.depotIDs
-	c.reporter.incompleteAt, c.reporter.depotIDs = map[string]time.Time{}, nil
-	for _, depot := range depots {
-		c.reporter.incompleteAt[depot.ID], c.reporter.depotIDs = previous[depot.ID], append(c.reporter.depotIDs, depot.ID)
+	previous := c.reporter.incompleteAt
+	c.reporter.incompleteAt = map[string]time.Time{}
+	for _, depot := range list.Depots {
+		c.reporter.incompleteAt[depot.ID] = previous[depot.ID]
 		if depot.Condition == client.ConditionNoOwner || depot.Condition == client.ConditionOffline || depot.ConnectedCount < depot.ChargerCount || depot.UnresponsiveCount > 0 {
 			c.reporter.incompleteAt[depot.ID] = time.Now()
 		}
 	}
-	if previous != nil && !slices.Equal(previousIDs, c.reporter.depotIDs) {
-		c.reporter.depotsChangedAt = time.Now()
-	}
 	return nil
 }
 
-func (c *Client) readEnergy(ctx context.Context, span period) error {
-	c.reporter.recorded = map[string]depotEnergy{}
-	for _, depotID := range c.reporter.depotIDs {
-		energy, err := c.API.GetEnergy(ctx, depotID, client.Period{From: span.start, Until: span.end})
+// listReportedDepots returns those of the scope, by their labels at each time of span.
+func (c *Client) listReportedDepots(ctx context.Context, span client.Period) ([]client.RecordedDepot, error) {
+	if c.Scope.Depot != "" {
+		return []client.RecordedDepot{{ID: c.Scope.Depot, Periods: []client.RecordedPeriod{client.RecordedPeriod(span)}}}, nil
+	}
+	list, err := c.API.ListRecordedDepots(ctx, c.Scope.Labels, span)
+	if err != nil {
+		return nil, err
+	}
+	return list.Depots, nil
+}
+
+func (c *Client) readEnergy(ctx context.Context, span client.Period) error {
+	depots, err := c.listReportedDepots(ctx, span)
+	if c.reporter.recorded = nil; err != nil {
+		return err
+	}
+	for _, selected := range depots {
+		energy, err := c.API.GetEnergy(ctx, selected.ID, span)
 		if err != nil {
 			return err
 		}
-		depot, _, err := c.API.GetDepot(ctx, depotID)
+		depot, _, err := c.API.GetDepot(ctx, selected.ID)
 		if err != nil && !client.HasStatus(err, http.StatusNotFound) {
 			return err
 		}
 		hasBaseLoad := err == nil && slices.ContainsFunc(depot.Circuits, func(circuit client.Circuit) bool { return circuit.Parent == "" && circuit.MaxBaseLoadAmps > 0 })
 		// A charger that has returned gets reportDelay to upload its queue.
-		c.reporter.recorded[depotID] = depotEnergy{energy.Intervals, hasBaseLoad, time.Since(c.reporter.incompleteAt[depotID]) < reportDelay}
+		c.reporter.recorded = append(c.reporter.recorded, depotEnergy{selected, energy.Intervals, hasBaseLoad, time.Since(c.reporter.incompleteAt[selected.ID]) < reportDelay})
 	}
 	return nil
 }
@@ -159,7 +169,7 @@ func (c *Client) sendEventReports(ctx context.Context, eventID string, due []due
 		previous := known[next.name]
 		sent[next.name] = previous
 		built, reportErr := c.buildReport(eventID, next)
-		if reportErr == nil && (previous == nil || c.reporter.needsCorrection(previous, built, next.getPeriod().end)) {
+		if reportErr == nil && (previous == nil || c.reporter.needsCorrection(previous, built)) {
 			reportErr = c.sendReport(ctx, built, previous)
 			sent[next.name], isOutcomeUnknown = built, isOutcomeUnknown || reportErr != nil || built.ID == ""
 		}
@@ -171,12 +181,9 @@ func (c *Client) sendEventReports(ctx context.Context, eventID string, due []due
 	return err
 }
 
-// needsCorrection reports whether built, whose intervals end at end, must replace previous.
-func (r *reporter) needsCorrection(previous, built *report, end time.Time) bool {
-	switch {
-	case r.depotsChangedAt.After(end.Add(reportDelay)): // previous has the depots of its time.
-		return false
-	case !previous.hasSameValues(built):
+// needsCorrection reports whether built must replace previous.
+func (r *reporter) needsCorrection(previous, built *report) bool {
+	if !previous.hasSameValues(built) {
 		return slices.EqualFunc(previous.Resources, built.Resources, func(a, b resourceReport) bool { return a.Name == b.Name })
 	}
 	// A charger may have returned just before the polls began.
@@ -202,15 +209,17 @@ func (c *Client) buildReport(eventID string, due dueReport) (*report, error) {
 	}
 	payloadType := due.descriptor.PayloadType
 	kind := reportedUnits[payloadType]
-	built := &report{EventID: eventID, ClientName: c.Name, Name: due.name, PayloadDescriptors: []payloadDescriptor{{
+	built := &report{EventID: eventID, ClientName: c.Name, Name: due.name, Resources: []resourceReport{}, PayloadDescriptors: []payloadDescriptor{{
 		ObjectType: "REPORT_PAYLOAD_DESCRIPTOR", PayloadType: payloadType, Units: kind.units, ReadingType: cmp.Or(due.descriptor.ReadingType, kind.readingTypes[0]),
 	}}}
 	if due.descriptor.Aggregate {
-		built.Resources = []resourceReport{buildResourceReport("AGGREGATED_REPORT", payloadType, due.intervals, slices.Collect(maps.Values(c.reporter.recorded))...)}
+		built.Resources = []resourceReport{buildResourceReport("AGGREGATED_REPORT", payloadType, due.intervals, c.reporter.recorded...)}
 		return built, nil
 	}
-	for _, depotID := range c.reporter.depotIDs {
-		built.Resources = append(built.Resources, buildResourceReport(depotID, payloadType, due.intervals, c.reporter.recorded[depotID]))
+	for _, recorded := range c.reporter.recorded {
+		if recorded.measureSelectedTime(due.getPeriod()) > 0 {
+			built.Resources = append(built.Resources, buildResourceReport(recorded.ID, payloadType, due.intervals, recorded))
+		}
 	}
 	return built, nil
 }

@@ -55,6 +55,23 @@ type DepotEnergy struct {
 	Intervals    []EnergyInterval `json:"intervals" doc:"Those that start in the period, oldest first. One without any report is absent, and the latest are still growing"`
 }
 
+// RecordedPeriod has whole quarters of an hour.
+type RecordedPeriod struct {
+	From  time.Time `json:"from" doc:"The start of its first quarter of an hour"`
+	Until time.Time `json:"until" doc:"The end of its last"`
+}
+
+// RecordedDepot is a present or removed depot.
+type RecordedDepot struct {
+	ID      string           `json:"id" doc:"The depot's id"`
+	Periods []RecordedPeriod `json:"periods" doc:"The times at which it had the labels, oldest first. Its first labels also apply before its creation"`
+}
+
+// RecordedDepotList has the depots of a period.
+type RecordedDepotList struct {
+	Depots []RecordedDepot `json:"depots" doc:"In id order"`
+}
+
 // SessionState says whether a ChargingSession's energy is final.
 type SessionState string
 
@@ -127,6 +144,15 @@ func (f *SessionFilter) buildQuery() url.Values {
 // GetEnergy returns a depot's quarters of an hour, also after its removal.
 func (c *Client) GetEnergy(ctx context.Context, depotID string, period Period) (*DepotEnergy, error) {
 	return fetchJSON[DepotEnergy](ctx, c, newGetRequest(getDepotPath(depotID)+"/energy", period.addTo(url.Values{})))
+}
+
+// ListRecordedDepots returns the depots that had all labels in a part of period, also if they have been removed.
+func (c *Client) ListRecordedDepots(ctx context.Context, labels map[string]string, period Period) (*RecordedDepotList, error) {
+	query := period.addTo(url.Values{})
+	for key, value := range labels {
+		query.Add("label", key+"="+value)
+	}
+	return fetchJSON[RecordedDepotList](ctx, c, newGetRequest("/v1/energy/depots", query))
 }
 
 // DownloadEnergyCSV writes the intervals of GetEnergy as CSV. After an error the output is incomplete.

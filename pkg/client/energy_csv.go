@@ -25,11 +25,9 @@ func SummarizeEnergy(intervals []EnergyInterval) EnergySummary {
 		if interval.TotalWatts > summary.PeakWatts {
 			summary.PeakWatts, summary.PeakStart = interval.TotalWatts, interval.Start
 		}
-		if interval.Cost == nil {
-			summary.UnpricedWh += interval.EnergyWh
+		if summary.UnpricedWh += interval.UnpricedWh; interval.Cost == nil {
 			continue
 		}
-		summary.UnpricedWh += interval.UnpricedWh
 		index := slices.IndexFunc(summary.Costs, func(cost Cost) bool { return cost.Currency == interval.Currency })
 		if index < 0 {
 			index, summary.Costs = len(summary.Costs), append(summary.Costs, Cost{Currency: interval.Currency})
@@ -44,11 +42,11 @@ func formatInteger(value int64) string {
 }
 
 func (e *Energy) appendCSVCells(cells ...string) []string {
-	cost, unpricedWh := "", ""
+	cost := ""
 	if e.Cost != nil {
-		cost, unpricedWh = strconv.FormatFloat(*e.Cost, 'f', 4, 64), formatInteger(e.UnpricedWh)
+		cost = strconv.FormatFloat(*e.Cost, 'f', 4, 64)
 	}
-	return append(cells, formatInteger(e.EnergyWh), formatInteger(e.EstimatedWh), cost, escapeFormula(e.Currency), unpricedWh)
+	return append(cells, formatInteger(e.EnergyWh), formatInteger(e.EstimatedWh), cost, escapeFormula(e.Currency), formatInteger(e.UnpricedWh))
 }
 
 // formatCSVTime returns empty cells for the zero time.

@@ -57,6 +57,7 @@ func NewServer(httpServer *http.Server, address net.Addr, config Config) *Server
 	s := &Server{config: config, httpServer: httpServer, reportState: httpServer.ConnState, returned: newReturnListener(address)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	handler := httpServer.Handler
+	httpServer.ConnContext = addConnection
 	httpServer.Handler = http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) { s.serveAndAdopt(handler, w, request) })
 	httpServer.ConnState = func(accepted net.Conn, state http.ConnState) {
 		if _, isReturned := accepted.(*returnedConnection); state != http.StateHijacked && (state != http.StateNew || !isReturned) {

@@ -1,6 +1,10 @@
 package wire
 
-import "time"
+import (
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
+)
 
 const (
 	// EnergyIntervalDuration is that of an EnergyInterval. Each starts at a multiple of it in UTC, and so in every time zone.
@@ -34,4 +38,14 @@ func (i *EnergyInterval) GetTotalWatts() int64 {
 // IsOwnerReport reports whether the command is one of those that controllers send.
 func (c *RecordCommand) IsOwnerReport() bool {
 	return c.GetEnergy() != nil || c.GetEvents() != nil
+}
+
+// GetNextEnergyIntervalStart returns the first start of an interval from unixMicros on.
+func GetNextEnergyIntervalStart(unixMicros int64) int64 {
+	return GetEnergyIntervalStart(unixMicros + EnergyIntervalDuration.Microseconds() - 1)
+}
+
+// SelectsLabels reports whether labels has all of the query's.
+func (q *EnergyQuery) SelectsLabels(labels map[string]string) bool {
+	return len(q.Labels) == 0 || (&rules.Scope{Labels: q.Labels}).MatchesLabels(labels)
 }

@@ -22,11 +22,11 @@ const (
 
 // ValidateQuery must accept a query before ReadPage.
 func ValidateQuery(query *wire.EnergyQuery) error {
-	isSessions := query.Kind == wire.EnergyQuery_KIND_SESSIONS
+	isSessions, needsDepot := query.Kind == wire.EnergyQuery_KIND_SESSIONS, query.Kind == wire.EnergyQuery_KIND_INTERVALS || query.Kind == wire.EnergyQuery_KIND_PEAK
 	switch {
-	case !isSessions && query.Kind != wire.EnergyQuery_KIND_INTERVALS && query.Kind != wire.EnergyQuery_KIND_PEAK:
+	case !isSessions && !needsDepot && query.Kind != wire.EnergyQuery_KIND_DEPOTS:
 		return fmt.Errorf("kind %d is unknown", query.Kind)
-	case strings.Contains(query.DepotId, "\x00") || !isSessions && query.DepotId == "":
+	case strings.Contains(query.DepotId, "\x00") || needsDepot && query.DepotId == "":
 		return fmt.Errorf("depot %.128q is empty or has a zero byte", query.DepotId)
 	case query.From < 0 || query.From >= query.Until || query.Until > maxUnixMicros:
 		return errors.New("from must be before until, and both within the years 1970 to 9999")
@@ -60,6 +60,9 @@ func ReadPage(store kv.Reader, query *wire.EnergyQuery) (*wire.EnergyPage, error
 	usage, err := readUsage(store, prefix)
 	if err != nil {
 		return nil, err
+	}
+	if query.Kind == wire.EnergyQuery_KIND_DEPOTS {
+		return r.page, r.readDepots(usage.Days)
 	}
 	contexts, err := r.getContexts(query.DepotId)
 	if err != nil {
