@@ -36,6 +36,7 @@ func registerMetrics(registry prometheus.Registerer, metricPrefix string, getSta
 	addStatusGauge("is_recovering", "1 while this node counts toward no quorum because its disk may be old.",
 		func(s Status) float64 { return node.ConvertBool[float64](s.IsRecovering()) })
 	addStatusGauge("stall_ratio", "Share of time for which this node expects to get no processor as a leader.", func(s Status) float64 { return float64(s.StallPercent) / 100 })
+	addStatusGauge("cpu_loss_ratio", "Recent share of time in which this node's threads had work and got no processor.", func(s Status) float64 { return float64(s.CPULossPercent) / 100 })
 	addStatusGauge("is_disk_full", "1 while this node's disk has no room beyond its reserve.", func(s Status) float64 { return node.ConvertBool[float64](s.IsDiskFull) })
 	addStatusGauge("members", "Members of the store.", func(s Status) float64 { return float64(len(s.Members)) })
 	addStatusGauge("voters", "Members that count toward the quorum, reachable or not.", countVoters)

@@ -166,7 +166,7 @@ func (r *Replica) Register(server grpc.ServiceRegistrar) {
 // or the state machine fails.
 func (r *Replica) Run(ctx context.Context) error {
 	var group errgroup.Group
-	for _, loop := range []func() error{r.runWrites, r.runTasks, r.runSnapshots, r.recordLogEnds, r.runSpaceChecks, func() error { return r.runClock(ctx) }} {
+	for _, loop := range []func() error{r.runWrites, r.runTasks, r.runSnapshots, r.recordLogEnds, r.runSpaceChecks, r.runCPUChecks, func() error { return r.runClock(ctx) }} {
 		group.Go(func() error {
 			err := loop()
 			r.stop(err)

@@ -162,14 +162,14 @@ func (r *Replica) saveSnapshot(job snapshotJob) error {
 }
 
 // copyEntriesAfter gives a new snapshot's log the entries that were committed while
-// the snapshot was written, which would otherwise stall one group commit. Each
-// pass copies those that were committed during the previous one.
+// the snapshot was written, which would otherwise stall one group commit. On a member whose
+// state machine lags, that includes its whole backlog. Each pass copies those that were committed during the previous one.
 func (r *Replica) copyEntriesAfter(snapshotIndex uint64) error {
 	const passCount = 3
 	copiedIndex := snapshotIndex
 	for range passCount {
 		var entries []*raftpb.Entry
-		r.update(func() { entries = r.core.GetAppliedEntries(copiedIndex) })
+		r.update(func() { entries = r.core.GetCommittedEntries(copiedIndex) })
 		if err := r.directory.CopyEntries(snapshotIndex, entries); err != nil {
 			return err
 		}

@@ -261,7 +261,7 @@ func (c *cluster) send(sender *process, message Message) {
 		if c.random.Float64() < n.outlierRate {
 			packet.arrivalTime += c.drawDuration(8 * electionTimeout)
 		}
-		packet.arrivalTime += c.findMachine(message.To).reserveLink(message.Raft, c.now)
+		packet.arrivalTime = c.findMachine(message.To).reserveLink(message.Raft, packet.arrivalTime)
 		n.packets = append(n.packets, packet)
 	}
 }

@@ -62,10 +62,16 @@ func (n *Node) getRetainedBytes() int {
 // GetAppliedEntries returns the applied entries after index, or none if they are
 // no longer in memory. They are committed, so no later write replaces them.
 func (n *Node) GetAppliedEntries(index uint64) []*raftpb.Entry {
+	entries := n.GetCommittedEntries(index)
+	return entries[:min(uint64(len(entries)), max(n.applier.appliedIndex, index)-index)]
+}
+
+// GetCommittedEntries is GetAppliedEntries with those that wait for the state machine.
+func (n *Node) GetCommittedEntries(index uint64) []*raftpb.Entry {
 	if index < n.log.getDroppedIndex() {
 		return nil
 	}
-	return n.log.getEntries(index+1, n.applier.appliedIndex)
+	return n.log.getEntries(index+1, n.log.hardState.GetCommit())
 }
 
 // FinishSnapshot reports that the snapshot that a task asked for is stored.

@@ -27,6 +27,8 @@ const (
 // source and waits up to twice the timeout. Only a leader calls RawNode.Tick.
 type electionState struct {
 	leaderContactTime time.Duration
+	// leaderContactMicros is that time by the host's monotonic clock, which also counts missed ticks.
+	leaderContactMicros int64
 	// leaderTimeout is the silence from leaderContactTime after which the leader counts as failed.
 	leaderTimeout     time.Duration
 	campaignTime      time.Duration
@@ -39,11 +41,15 @@ type electionState struct {
 	leaderlessTermCount int
 	isTransferring      bool
 	isDraining          bool
+	// handoverTime is when a leader last asked this node to take over, or 0.
+	handoverTime time.Duration
 	// transfereeID is the target of this leader's latest transfer.
 	transfereeID uint64
 	// hasYielded is set from observePreVote until there is a leader, and isYielding until
 	// that or this node's next campaign.
 	hasYielded, isYielding bool
+	// isPreferred is set from the pre-vote of a peer with a shorter log until there is a leader. That peer cannot win this node's vote.
+	isPreferred bool
 }
 
 // Drain makes the node transfer its leadership and never campaign again.
@@ -87,10 +93,29 @@ func (n *Node) tickElection() {
 		n.forgetLeader()
 	}
 	// Waiting for the disk keeps a slow one from aborting its own election.
-	if n.now >= e.campaignTime && n.isEligibleToLead() && n.isWriterIdle() {
+	if n.now >= e.campaignTime && n.isEligibleToLead() && n.isWriterIdle() && !n.defersCampaign() {
 		e.campaignTime = n.now + n.drawDelay(n.config.ElectionTimeout/2)
 		e.isYielding = false
 		requireSuccess("campaign", n.raft.Campaign())
+	}
+}
+
+// defersCampaign gives a better candidate half a timeout to win.
+func (n *Node) defersCampaign() bool {
+	e := &n.election
+	return !e.isPreferred && n.now < e.campaignTime+n.config.ElectionTimeout/2 && n.hasBetterCandidate()
+}
+
+// prepareForCampaign precedes the Step of message. A follower that lacks CPU misses ticks and sees its leader's messages late,
+// so its own timeout would delay the election. It takes a peer's timeout for the leader's failure if it has heard nothing for most of one.
+func (n *Node) prepareForCampaign(message *raftpb.Message) {
+	switch silence := time.Duration(n.clock.host.MonotonicMicros-n.election.leaderContactMicros) * time.Microsecond; {
+	case n.role != raft.StateFollower || n.leaderID == raft.None:
+	case message.GetType() == raftpb.MsgTimeoutNow:
+		n.election.handoverTime = n.now
+	case message.GetType() == raftpb.MsgPreVote && silence >= n.config.ElectionTimeout*3/4:
+		n.scheduleCampaign(0)
+		n.forgetLeader()
 	}
 }
 
@@ -121,7 +146,7 @@ func (n *Node) tickLeader() {
 	}
 	if successor != nil && (e.isDraining || getWriteLatency(successor)*slowDiskRatio < latency) {
 		n.transferLeadership(successor)
-	} else if !n.transferIfUnapplied() && !n.transferIfDegraded() && !n.transferIfOtherReplicaLacks() {
+	} else if !n.transferIfUnapplied() && !n.transferIfDegraded() && !n.transferIfOtherReplicaLacks() && !n.transferIfSlow() {
 		n.transferIfCutOff()
 	}
 }
@@ -135,7 +160,8 @@ func (n *Node) transferIfUnapplied() (hasTransferred bool) {
 			return !candidate.GetIsLagging() && n.getClientDeficit(candidate.GetStableClientCounts()) <= n.getClientDeficit(n.clients.counts.Stable)
 		})
 	}
-	if successor != nil && n.now-n.election.unblockedTime < n.config.ElectionTimeout {
+	// A long backlog shortens the wait.
+	if lag := n.getApplyPosition(n.config.Name).lag; successor != nil && n.now-n.election.unblockedTime+lag < n.config.ElectionTimeout {
 		return false
 	}
 	if n.election.unblockedTime = n.now; successor != nil {
@@ -160,12 +186,15 @@ func (n *Node) findSuccessor() *replicapb.PeerStatus {
 }
 
 // findSuccessorAmong returns the peer status of the eligible live voter with the lowest
-// client deficit and then the fastest disk, or nil. Writes wait
+// client deficit, then clearly the least loss of CPU, and then the fastest disk, or nil. Writes wait
 // during a transfer, so a voter that lags, stalls, or that has just failed to take over, is the last choice.
 func (n *Node) findSuccessorAmong(isEligible func(*replicapb.PeerStatus) bool) *replicapb.PeerStatus {
-	estimateDelay := func(peerStatus *replicapb.PeerStatus) time.Duration {
+	estimateDelay := func(peerStatus, other *replicapb.PeerStatus) time.Duration {
 		if peerStatus.GetIsLagging() || peerStatus.GetStallPercent() >= starvedStallPercent || peerStatus.GetRaftId() == n.election.transfereeID {
 			return getWriteLatency(peerStatus) + n.config.ElectionTimeout
+		}
+		if losesLessCPU(other, peerStatus.GetCpuLossPercent()) {
+			return getWriteLatency(peerStatus) + n.config.ElectionTimeout/2
 		}
 		return getWriteLatency(peerStatus)
 	}
@@ -178,7 +207,7 @@ func (n *Node) findSuccessorAmong(isEligible func(*replicapb.PeerStatus) bool) *
 		}
 		if successor == nil || cmp.Or(
 			cmp.Compare(n.getClientDeficit(peerStatus.GetStableClientCounts()), n.getClientDeficit(successor.GetStableClientCounts())),
-			cmp.Compare(estimateDelay(peerStatus), estimateDelay(successor)),
+			cmp.Compare(estimateDelay(peerStatus, successor), estimateDelay(successor, peerStatus)),
 		) < 0 {
 			successor = peerStatus
 		}
@@ -192,6 +221,11 @@ func (n *Node) transferLeadership(successor *replicapb.PeerStatus) {
 	n.election.isTransferring, n.election.transfereeID = true, successor.GetRaftId()
 	n.raft.TransferLeader(successor.GetRaftId())
 	n.advance()
+}
+
+// wasHandedLeadership reports whether that has happened within duration.
+func (n *Node) wasHandedLeadership(duration time.Duration) bool {
+	return n.election.handoverTime != 0 && n.now-n.election.handoverTime < duration
 }
 
 func (n *Node) isEligibleToLead() bool {
@@ -209,6 +243,7 @@ func (n *Node) observeLeaderMessage(from string, message *raftpb.Message) {
 	if isFromLeader && message.GetType() != raftpb.MsgPreVote {
 		timeout := n.peers.getOrAdd(from).timeout.GetTimeout(n.config.ElectionTimeout, n.now)
 		n.election.recordLeaderContact(n.now, min(timeout, maxElectionTimeoutFactor*n.config.ElectionTimeout)-n.getPreVoteDuration())
+		n.election.leaderContactMicros = n.clock.host.MonotonicMicros
 		n.scheduleCampaign(n.election.leaderTimeout)
 	}
 }
@@ -245,7 +280,7 @@ func (n *Node) skipProbes() {
 
 func (e *electionState) recordLeaderContact(now, timeout time.Duration) {
 	e.leaderContactTime, e.leaderTimeout, e.leaderlessTermCount = now, timeout, 0
-	e.hasYielded, e.isYielding = false, false
+	e.hasYielded, e.isYielding, e.isPreferred = false, false, false
 }
 
 // observePreVote lets a peer's campaign go first if its log is better, or as good and
@@ -258,7 +293,7 @@ func (n *Node) observePreVote(from string, message *raftpb.Message) {
 		return
 	}
 	own, other := n.log.getLast(), &replicapb.EntryID{Term: message.GetLogTerm(), Index: message.GetIndex()}
-	if message.GetTerm() <= n.log.hardState.GetTerm() || isBehind(other, own) {
+	if e.isPreferred = e.isPreferred || isBehind(other, own); message.GetTerm() <= n.log.hardState.GetTerm() || isBehind(other, own) {
 		return
 	}
 	if isBehind(own, other) || from < n.config.Name {

@@ -35,8 +35,8 @@ type machine struct {
 	receivedSnapshotCount         int
 }
 
-// reserveLink returns how long message, which may be nil, waits for the link to m and occupies it.
-func (m *machine) reserveLink(message *raftpb.Message, now time.Duration) time.Duration {
+// reserveLink returns when message, which may be nil, has passed the link to m. A slow link keeps the order of its entries.
+func (m *machine) reserveLink(message *raftpb.Message, arrivalTime time.Duration) time.Duration {
 	var duration time.Duration
 	switch message.GetType() {
 	case raftpb.MsgSnap:
@@ -45,10 +45,13 @@ func (m *machine) reserveLink(message *raftpb.Message, now time.Duration) time.D
 	case raftpb.MsgApp:
 		duration = computeDuration(message.GetEntries(), m.linkBytesPerSecond)
 	default:
-		return 0
+		return arrivalTime
 	}
-	m.linkFreeTime = max(m.linkFreeTime, now) + duration
-	return m.linkFreeTime - now
+	if duration == 0 && m.linkBytesPerSecond == 0 {
+		return arrivalTime
+	}
+	m.linkFreeTime = max(m.linkFreeTime, arrivalTime) + duration
+	return m.linkFreeTime
 }
 
 func computeDuration(entries []*raftpb.Entry, bytesPerSecond int) (duration time.Duration) {

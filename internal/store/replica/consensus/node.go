@@ -92,6 +92,7 @@ type Node struct {
 	outbox   []Message
 
 	starvation   starvationState
+	cpuLoss      cpuLossState
 	isDiskFull   bool
 	otherReplica otherReplicaState
 
@@ -192,6 +193,7 @@ func (n *Node) Step(from string, message *raftpb.Message) error {
 	if n.election.isYielding && message.GetType() == raftpb.MsgPreVoteResp && !message.GetReject() {
 		return nil
 	}
+	n.prepareForCampaign(message)
 	// Raft refuses only responses from IDs that are no longer members.
 	_ = n.raft.Step(message)
 	n.advance()

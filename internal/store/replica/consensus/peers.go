@@ -33,6 +33,8 @@ type peer struct {
 	nextEmptyAppendTime time.Duration
 	// latestAppend is the latest one with entries.
 	latestAppend appendID
+	// fullDiskTime is that of its latest peer status with a full disk, or 0.
+	fullDiskTime time.Duration
 	// answerTime is that of its latest answer to a heartbeat, or of its vote.
 	answerTime time.Duration
 	// isSendingSnapshot is set from a MsgSnap until ReportSnapshot, in any term.
@@ -98,6 +100,9 @@ func (n *Node) ReceivePeerStatus(from, clusterID string, peerStatus *replicapb.P
 		n.peers.nextPeerStatusTime = n.now
 	}
 	p.clusterID, p.peerStatus, p.peerStatusTime = clusterID, peerStatus, n.now
+	if peerStatus.GetIsDiskFull() {
+		p.fullDiskTime = n.now
+	}
 	n.observePeerClocks(p)
 }
 
@@ -173,6 +178,7 @@ func (n *Node) buildPeerStatus() *replicapb.PeerStatus {
 		WriteLatencyMicros:  n.getWriteLatency().Microseconds(),
 		IsDraining:          n.election.isDraining,
 		StallPercent:        n.getStallPercent(),
+		CpuLossPercent:      n.cpuLoss.estimatePercent(),
 		IsDiskFull:          n.isDiskFull,
 		LacksOtherReplica:   n.otherReplica.isLacking,
 		AppliedIndex:        new(n.applier.appliedIndex),

@@ -73,7 +73,7 @@ var faults = []fault{
 	{"membership change", (*schedule).changeMembers},
 }
 
-// slowMemberFaults make catch-ups outlast terms.
+// slowMemberFaults make catch-ups outlast terms, and leaders hand over.
 var slowMemberFaults = []fault{
 	{"slow link", func(s *schedule, m *machine) { m.linkBytesPerSecond = 200 + s.random.IntN(1000) }},
 	{"slow state machine", func(s *schedule, m *machine) { m.applyBytesPerSecond = 200 + s.random.IntN(1000) }},
@@ -82,6 +82,15 @@ var slowMemberFaults = []fault{
 		s.kill(m)
 		s.runLoad(2 * electionTimeout)
 		s.start(m)
+	}},
+	{"CPU loss", func(s *schedule, slow *machine) {
+		for range recentWindowCount {
+			for _, m := range s.machines {
+				if m.process != nil && !m.process.isPaused(s.now) {
+					m.process.RecordCPULoss(map[*machine]uint32{slow: 60}[m])
+				}
+			}
+		}
 	}},
 	{"pause of the leader", func(s *schedule, _ *machine) {
 		if leader := s.findLeader(); leader != nil {

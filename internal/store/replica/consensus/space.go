@@ -1,6 +1,20 @@
 package consensus
 
-import "go.etcd.io/raft/v3"
+import (
+	"go.etcd.io/raft/v3"
+
+	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
+)
+
+// lastingRoomTimeouts, in election timeouts, spans several snapshots, each of which takes space and frees it again.
+const lastingRoomTimeouts = 120
+
+// hasLastingRoom keeps members whose free space swings around the threshold from passing the leadership on. A
+// leader that was elected, or has led for long, takes any voter with room, since that may just have got it from an admin.
+func (n *Node) hasLastingRoom(candidate *replicapb.PeerStatus) bool {
+	p, duration := n.peers.find(n.findName(candidate.GetRaftId())), lastingRoomTimeouts*n.config.ElectionTimeout
+	return !candidate.GetIsDiskFull() && (!n.wasHandedLeadership(duration) || p.fullDiskTime == 0 || n.now-p.fullDiskTime >= duration)
+}
 
 // SetDiskFull reports whether the node's disk has no room beyond its reserve.
 func (n *Node) SetDiskFull(isFull bool) {

@@ -73,7 +73,7 @@ func (n *Node) transferIfDegraded() (hasTransferred bool) {
 	}
 	successor := n.findSuccessorAmong(func(candidate *replicapb.PeerStatus) bool {
 		isBetter := isStarved && candidate.GetStallPercent()*stallRatio < stallPercent ||
-			n.isDiskFull && !candidate.GetIsDiskFull() && candidate.GetStallPercent()*stallRatio < starvedStallPercent
+			n.isDiskFull && n.hasLastingRoom(candidate) && candidate.GetStallPercent()*stallRatio < starvedStallPercent
 		return isBetter && n.canServeAsWell(candidate)
 	})
 	if successor == nil {

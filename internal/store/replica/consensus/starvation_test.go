@@ -82,3 +82,14 @@ func TestStoppedMemberHasNoRoom(t *testing.T) {
 	s.runFor(electionTimeout)
 	assert.True(t, s.leader.process.LacksSpace())
 }
+
+func TestFreeSpaceThatSwingsAroundTheThresholdMovesLeadershipRarely(t *testing.T) {
+	s := newScenario(t, 3)
+	count := s.countElections(time.Minute, func() {
+		for _, m := range s.machines {
+			m.process.SetDiskFull(s.random.IntN(2) == 0)
+		}
+		s.runFor(2 * electionTimeout)
+	})
+	assert.LessOrEqual(t, count, uint64(4))
+}

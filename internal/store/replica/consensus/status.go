@@ -41,6 +41,8 @@ type Status struct {
 	// StallPercent and IsDiskFull are as in replicapb.PeerStatus.
 	StallPercent uint32
 	IsDiskFull   bool
+	// CPULossPercent is as in replicapb.PeerStatus, and 0 while it is unknown.
+	CPULossPercent uint32
 }
 
 // IsRecovering reports whether the node counts toward no quorum because its disk may be old.
@@ -93,6 +95,7 @@ func (n *Node) GetStatus() Status {
 		ChecksumMismatchCount: n.checksums.mismatchCount,
 		GapCount:              n.clock.gapCount,
 		StallPercent:          n.getStallPercent(),
+		CPULossPercent:        n.buildPeerStatus().GetCpuLossPercent(),
 		IsDiskFull:            n.isDiskFull,
 		SnapshotProgress:      n.getSnapshotProgress(),
 	}
