@@ -24,7 +24,7 @@ func (n *Node) startBatching(role pki.Role) (stop func()) {
 		}
 	}()
 	if role != "" {
-		go adjustHeapHeadroom(ctx, n.Batching, getHeadroomGoal(role))
+		go adjustHeapHeadroom(ctx, n.Batching)
 	}
 	if n.processorRequests = make(chan struct{}, 1); !hasCPUQuota() {
 		go serveProcessorRequests(ctx, n.processorRequests, runtime.GOMAXPROCS)

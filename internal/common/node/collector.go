@@ -7,17 +7,23 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
 	"github.com/veltra-depots/ampgrant/internal/common/batching"
-	"github.com/veltra-depots/ampgrant/internal/common/pki"
 )
 
 const (
 	heapSampleInterval = 100 * time.Millisecond
-	// The headroom of most roles is at least minHeadroomPercent of the live heap. It is at most the runtime's default, or
-	// smallHeapHeadroomBytes if that is more.
+	// collectorCoreFraction is the aim for the collector's CPU time. A collection takes all idle processors and delays each
+	// hop through the process, and a change passes through about ten processes. See journal/collector-headroom.md.
+	collectorCoreFraction = 0.01
+	// The headroom is at least minHeadroomPercent of the live heap, and at most maxHeadroomPercent or smallHeapHeadroomBytes.
 	minHeadroomPercent     = 35
+	maxHeadroomPercent     = 300
+	smallHeapHeadroomBytes = 32 << 20
+	// It exceeds the runtime's defaultHeadroomPercent only up to the memory of the machine or container divided by memoryDivisor.
 	defaultHeadroomPercent = 100
-	smallHeapHeadroomBytes = 24 << 20
+	memoryDivisor          = 16
 	// runtimeMinHeapBytes is the least heap to which the runtime applies the percentage.
 	runtimeMinHeapBytes = 4 << 20
 	// allocationWindowCount samples give the allocation rate.
@@ -27,32 +33,40 @@ const (
 	burstSampleCount = 10
 )
 
-// headroomGoal is what a server's heap aims at while processors are spare.
-type headroomGoal struct {
-	collectionInterval time.Duration
-	// minPercent is relative to the live heap.
-	minPercent int
+// readMemoryBytes returns the memory of the machine, or the cgroup's limit if that is lower. It returns 0 if the first is unknown.
+func readMemoryBytes() uint64 {
+	memoryBytes, _ := memlimit.FromSystem()
+	if limitBytes, err := memlimit.FromCgroup(); err == nil {
+		return min(memoryBytes, limitBytes)
+	}
+	return memoryBytes
 }
 
-func getHeadroomGoal(role pki.Role) headroomGoal {
-	switch role {
-	case pki.RoleStore: // Most of its heap has no pointers, so its collections are cheap for their size. See journal/store-costs.md.
-		return headroomGoal{time.Second, minHeadroomPercent}
-	case pki.RoleGateway: // Gateways hold the most memory of all roles, and allocate little. See journal/cache-misses.md.
-		return headroomGoal{2 * time.Second, 20}
-	default:
-		return headroomGoal{4 * time.Second, minHeadroomPercent}
+// heapSample has cumulative counters, and the size of the live heap and the stacks.
+type heapSample struct {
+	allocatedBytes, liveBytes, collectionCount uint64
+	collectorSeconds                           float64
+}
+
+func readHeapSample() heapSample {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"},
+		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/cpu/classes/gc/total:cpu-seconds"},
+	}
+	metrics.Read(samples)
+	return heapSample{
+		allocatedBytes: samples[0].Value.Uint64(), liveBytes: samples[1].Value.Uint64() + samples[2].Value.Uint64(),
+		collectionCount: samples[3].Value.Uint64(), collectorSeconds: samples[4].Value.Float64(),
 	}
 }
 
 // adjustHeapHeadroom sets the collector's percentage until ctx ends, unless GOGC does. With the default, a node that allocates
-// little keeps half of its memory for garbage. See journal/adaptive-batching.md.
-func adjustHeapHeadroom(ctx context.Context, policy *batching.Policy, goal headroomGoal) {
+// little keeps half of its memory for garbage, and a busy one with a large heap spends a twentieth of its time in collections.
+func adjustHeapHeadroom(ctx context.Context, policy *batching.Policy) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
-	tuner := headroomTuner{headroomGoal: goal, percent: defaultHeadroomPercent}
+	tuner := headroomTuner{memoryBytes: readMemoryBytes(), percent: defaultHeadroomPercent}
 	for ticks := time.Tick(heapSampleInterval); ; {
 		isChanged := false
 		select {
@@ -61,8 +75,7 @@ func adjustHeapHeadroom(ctx context.Context, policy *batching.Policy, goal headr
 		case growthPercent := <-expectedGrowths:
 			isChanged = tuner.addBurst(growthPercent)
 		case <-ticks:
-			metrics.Read(samples)
-			isChanged = tuner.addSample(samples[0].Value.Uint64(), samples[1].Value.Uint64()+samples[2].Value.Uint64(), policy.GetScarcity())
+			isChanged = tuner.addSample(readHeapSample(), policy.GetScarcity())
 		}
 		if isChanged {
 			debug.SetGCPercent(tuner.percent)
@@ -82,7 +95,10 @@ func PostponeCollection(growthPercent int) {
 }
 
 type headroomTuner struct {
-	headroomGoal
+	memoryBytes uint64
+	// secondsPerCollection is the CPU time of the latest collection, after which collected was taken.
+	secondsPerCollection float64
+	collected            heapSample
 	// allocatedBytes is a ring of the latest samples.
 	allocatedBytes [allocationWindowCount]uint64
 	sampleCount    int
@@ -99,19 +115,23 @@ func (t *headroomTuner) addBurst(growthPercent int) (isChanged bool) {
 	return isChanged
 }
 
-// addSample takes the cumulative allocations, and the size of the live heap and the stacks. A scarce CPU gets the default
-// headroom. A change by less than a quarter is ignored, because each stops the world.
-func (t *headroomTuner) addSample(allocatedBytes, liveBytes uint64, scarcity float64) (isChanged bool) {
+// addSample gives a scarce CPU the most headroom. A change by less than a quarter is ignored, because each stops the world.
+func (t *headroomTuner) addSample(sample heapSample, scarcity float64) (isChanged bool) {
 	oldest := &t.allocatedBytes[t.sampleCount%allocationWindowCount]
-	bytesPerSecond := float64(allocatedBytes-*oldest) / (allocationWindowCount * heapSampleInterval).Seconds()
-	*oldest = allocatedBytes
+	bytesPerSecond := float64(sample.allocatedBytes-*oldest) / (allocationWindowCount * heapSampleInterval).Seconds()
+	*oldest = sample.allocatedBytes
+	if count := sample.collectionCount - t.collected.collectionCount; count > 0 {
+		t.secondsPerCollection, t.collected = (sample.collectorSeconds-t.collected.collectorSeconds)/float64(count), sample
+	}
 	if t.sampleCount++; t.sampleCount <= t.burstEndCount {
 		return false
 	}
 
-	baseBytes := float64(max(liveBytes, runtimeMinHeapBytes))
-	headroomBytes := min(bytesPerSecond*t.collectionInterval.Seconds(), max(baseBytes, smallHeapHeadroomBytes))
-	percent := int(max(100*headroomBytes/baseBytes, float64(t.minPercent)+scarcity*float64(defaultHeadroomPercent-t.minPercent)))
+	baseBytes := float64(max(sample.liveBytes, runtimeMinHeapBytes))
+	maxBytes := min(max(baseBytes*maxHeadroomPercent/100, smallHeapHeadroomBytes), float64(t.memoryBytes/memoryDivisor))
+	maxPercent := max(100*maxBytes/baseBytes, defaultHeadroomPercent)
+	minPercent := minHeadroomPercent + scarcity*(maxHeadroomPercent-minHeadroomPercent)
+	percent := int(min(max(100*bytesPerSecond*t.secondsPerCollection/collectorCoreFraction/baseBytes, minPercent), maxPercent))
 	if isChanged = 4*max(percent-t.percent, t.percent-percent) >= t.percent; isChanged {
 		t.percent = percent
 	}
