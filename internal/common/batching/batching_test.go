@@ -32,6 +32,7 @@ func TestTriggerDoesNotWaitWithSpareProcessors(t *testing.T) {
 		trigger.Request(Commit)
 		trigger.Request(Commit)
 	}))
+	assert.Zero(t, NewPolicy(minWaitingScarcity).GetInterval(Commit))
 	flushCount := 0
 	(*Policy)(nil).NewTrigger(func() { flushCount++ }).Request(Commit)
 	assert.Equal(t, 1, flushCount)
@@ -39,7 +40,7 @@ func TestTriggerDoesNotWaitWithSpareProcessors(t *testing.T) {
 
 func TestTriggerFlushesOnceInEachInterval(t *testing.T) {
 	interval := time.Duration(Routine) / 2
-	assert.Equal(t, []time.Duration{0, interval, 2 * interval, 100 * interval}, recordFlushes(t, 0.5, func(trigger *Trigger) {
+	assert.Equal(t, []time.Duration{0, interval, 2 * interval, 100 * interval}, recordFlushes(t, 0.75, func(trigger *Trigger) {
 		for range 5 {
 			trigger.Request(Routine)
 			time.Sleep(interval * 2 / 5)
@@ -80,7 +81,8 @@ func TestScarcitySettlesWithoutOscillation(t *testing.T) {
 		var scarcity float64
 		for sampleIndex := range 100 {
 			// The longest intervals halve the CPU time, and the first fifth of them gives half of that gain.
-			next := filter.addSample(min(unbatchedUtilization*(1-2*scarcity/(1+3*scarcity)), 1))
+			fraction := float64(Routine.ComputeInterval(scarcity)) / float64(Routine)
+			next := filter.addSample(min(unbatchedUtilization*(1-2*fraction/(1+3*fraction)), 1))
 			if sampleIndex > 20 {
 				require.InDelta(t, scarcity, next, 0.01, "utilization %v, sample %d", unbatchedUtilization, sampleIndex)
 			}

@@ -24,6 +24,16 @@ const (
 	Commit = 2 * Routine
 )
 
+// minWaitingScarcity is where the intervals start to grow. Below it, a thread rarely waits for a processor, and the timers
+// of short intervals cost as many wake-ups as they save. See journal/stage-waits.md.
+const minWaitingScarcity = 0.5
+
+// ComputeInterval returns the time between two batches for a resource with this scarcity.
+func (c Class) ComputeInterval(scarcity float64) time.Duration {
+	fraction := max(scarcity-minWaitingScarcity, 0) / (1 - minWaitingScarcity)
+	return time.Duration(fraction*float64(Safety)) * time.Duration(c/Safety)
+}
+
 // Policy is shared by all stages of a process, and is safe for concurrent use. A nil Policy never waits.
 type Policy struct {
 	epoch time.Time
@@ -42,7 +52,7 @@ func (p *Policy) setScarcity(scarcity float64) {
 	p.scarcityBits.Store(math.Float64bits(scarcity))
 }
 
-// GetScarcity returns the fraction of each class's longest interval that applies now.
+// GetScarcity returns 0 with spare processors, and 1 while each class's longest interval applies.
 func (p *Policy) GetScarcity() float64 {
 	if p == nil {
 		return 0
@@ -52,7 +62,7 @@ func (p *Policy) GetScarcity() float64 {
 
 // GetInterval returns the current time between two batches of class. It is 0 while processors are spare.
 func (p *Policy) GetInterval(class Class) time.Duration {
-	return time.Duration(p.GetScarcity()*float64(Safety)) * time.Duration(class/Safety)
+	return class.ComputeInterval(p.GetScarcity())
 }
 
 // GetNextBatchTime returns the end of the interval that contains previousBatchTime. A stage that has been idle thus

@@ -26,7 +26,7 @@ func (p *Policy) NewTrigger(flush func()) *Trigger {
 // Request follows the queuing of work of class. It calls flush on the caller's goroutine if no call has started
 // in the current interval. Otherwise a timer does at the interval's end, or earlier for a more urgent request.
 func (t *Trigger) Request(class Class) {
-	if t.policy.GetScarcity() == 0 || !t.postponeFlush(class) {
+	if t.policy.GetInterval(class) == 0 || !t.postponeFlush(class) {
 		t.flush()
 	}
 }

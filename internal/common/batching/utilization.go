@@ -23,7 +23,7 @@ const (
 	// smoothingFactor is the weight of one sample. Batching lowers the utilization that it follows, and with a larger
 	// factor that feedback would overshoot.
 	smoothingFactor = 0.15
-	// minScarcity ends the decay. The runtime rounds a shorter wait up to 1 ms.
+	// minScarcity ends the decay.
 	minScarcity = 0.1
 )
 
@@ -41,13 +41,17 @@ func (p *Policy) FollowUtilization(ctx context.Context) error {
 	return err
 }
 
+// ComputeScarcity takes the busy fraction of any resource for which batches queue.
+func ComputeScarcity(utilization float64) float64 {
+	return min(max((utilization-spareUtilization)/(scarceUtilization-spareUtilization), 0), 1)
+}
+
 type scarcityFilter struct {
 	average float64
 }
 
 func (f *scarcityFilter) addSample(utilization float64) (scarcity float64) {
-	target := min(max((utilization-spareUtilization)/(scarceUtilization-spareUtilization), 0), 1)
-	if f.average += smoothingFactor * (target - f.average); f.average < minScarcity {
+	if f.average += smoothingFactor * (ComputeScarcity(utilization) - f.average); f.average < minScarcity {
 		return 0
 	}
 	return f.average

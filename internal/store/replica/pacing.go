@@ -10,13 +10,9 @@ import (
 // each costs three fsyncs and four messages whatever its size. See journal/wakeups.md.
 const minBatchInterval = 1600 * time.Microsecond
 
-// One goroutine applies all entries, and larger batches find more in its caches. So its utilization counts as a scarcity
-// of 0 up to spareUtilization, and of 1 from scarceUtilization, however many other processors are idle.
-const (
-	spareUtilization    = 0.3
-	scarceUtilization   = 0.6
-	utilizationInterval = 500 * time.Millisecond
-)
+// One goroutine applies all entries, and larger batches find more in its caches. So its utilization
+// over utilizationInterval counts like that of the CPU, however many other processors are idle.
+const utilizationInterval = 500 * time.Millisecond
 
 // Urgency selects how long a proposal may wait for others to share its group commit.
 type Urgency uint8
@@ -49,8 +45,7 @@ type pacer struct {
 func (p *pacer) recordApply(start, end time.Time) {
 	p.applyDuration += end.Sub(start)
 	if elapsed := end.Sub(p.measuredAt); elapsed >= utilizationInterval {
-		utilization := float64(p.applyDuration) / float64(elapsed)
-		p.applyScarcity = min(max((utilization-spareUtilization)/(scarceUtilization-spareUtilization), 0), 1)
+		p.applyScarcity = batching.ComputeScarcity(float64(p.applyDuration) / float64(elapsed))
 		p.measuredAt, p.applyDuration = end, 0
 	}
 }
@@ -64,7 +59,7 @@ func (p *pacer) getDueTime(urgency Urgency) time.Time {
 	case Background:
 		minInterval = backgroundInterval
 	}
-	if minInterval = max(minInterval, time.Duration(p.applyScarcity*float64(class))); p.policy.GetInterval(class) < minInterval {
+	if minInterval = max(minInterval, class.ComputeInterval(p.applyScarcity)); p.policy.GetInterval(class) < minInterval {
 		return p.releasedAt.Add(minInterval)
 	}
 	return p.policy.GetNextBatchTime(class, p.releasedAt)

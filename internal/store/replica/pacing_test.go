@@ -28,7 +28,7 @@ func TestCommitIntervalFollowsScarcityAndUrgency(t *testing.T) {
 func TestCommitIntervalFollowsTheStateMachinesUtilization(t *testing.T) {
 	p := pacer{policy: batching.NewPolicy(0), releasedAt: time.Now(), measuredAt: time.Now()}
 	for _, step := range []struct{ busy, routine, urgent time.Duration }{
-		{200 * time.Millisecond, minBatchInterval, 0},
+		{500 * time.Millisecond, minBatchInterval, 0},
 		{900 * time.Millisecond, time.Duration(batching.Commit), time.Duration(batching.Routine)},
 		{100 * time.Millisecond, minBatchInterval, 0},
 	} {
