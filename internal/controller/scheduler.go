@@ -15,11 +15,11 @@ const (
 	helperDelay = 250 * time.Microsecond
 	// maxFlushDelay bounds how long a frame waits for the steps of other depots.
 	maxFlushDelay = 2 * time.Millisecond
-	// messageSpacing is about ten times the CPU time of a relay message at either end. A controller that sends more of them than
+	// messageSpacing is about twice the CPU time of sending a relay message. A controller that sends more of them than
 	// that allows spaces its rounds, by at most batching.Routine. Each message then carries more frames, also where only gateways lack CPU.
-	messageSpacing = 100 * time.Microsecond
-	// maxMessageCredit lets a burst of 100 messages pass without spacing.
-	maxMessageCredit = 100 * messageSpacing
+	messageSpacing = 40 * time.Microsecond
+	// maxMessageCredit lets a burst of 250 messages pass without spacing.
+	maxMessageCredit = 250 * messageSpacing
 )
 
 // queueState says whether a depot is in a queue of the scheduler.
