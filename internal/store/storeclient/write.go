@@ -31,6 +31,8 @@ const (
 	// the last. Batches thus grow with the rate and when the store slows down, for which
 	// a message costs as much as several writes. See journal/hot-path.md.
 	routineSmallBatchCount = 1
+	// Fewer writes suffice after holdPerBatch for each such batch, or a distant store would count as a slow one.
+	holdPerBatch = 250 * time.Microsecond
 	// The writes of the other lanes are urgent or large, and so wait later.
 	defaultSmallBatchCount = 8
 	// maxUnansweredBytes keeps a burst of large writes here, below the backlog at
@@ -74,6 +76,7 @@ type writeLane struct {
 	// unanswered has the batches of the current stream, oldest first.
 	unanswered      []sentBatch
 	unansweredBytes int
+	sentAt          time.Time
 	hasExpiryTimer  bool
 	// finished belongs to finishWrites.
 	finished []*pendingWrite
@@ -211,10 +214,14 @@ func (l *writeLane) enqueueWrite(pending *pendingWrite) bool {
 
 func (l *writeLane) canSendLocked() bool {
 	unsentCount := int(l.nextSequence - l.nextUnsent)
-	return unsentCount > max(len(l.unanswered)-l.smallBatchCount, 0) && l.unansweredBytes < maxUnansweredBytes
+	if unsentCount == 0 || l.unansweredBytes >= maxUnansweredBytes {
+		return false
+	}
+	excessCount := len(l.unanswered) - l.smallBatchCount
+	return unsentCount > excessCount || time.Since(l.sentAt) >= time.Duration(excessCount)*holdPerBatch
 }
 
-// flush must follow each change that canSendLocked depends on.
+// flush must follow each change that canSendLocked depends on. The end of a hold needs no timer, since a reply will follow.
 func (l *writeLane) flush() {
 	l.mutex.Lock()
 	sender, canSend := l.sender, l.canSendLocked()
@@ -306,7 +313,7 @@ func (l *writeLane) takeBatch(sender *stream.Sender[wire.WriteRequests]) *wire.W
 		return nil
 	}
 	l.unanswered = append(l.unanswered, sentBatch{l.nextUnsent, sizeBytes})
-	l.unansweredBytes += sizeBytes
+	l.unansweredBytes, l.sentAt = l.unansweredBytes+sizeBytes, time.Now()
 	return batch
 }
 

@@ -40,3 +40,19 @@ func TestEachStartedWriteEndsOnceAtItsOwnTimeout(t *testing.T) {
 		assert.Equal(t, outcome{requestTimeout, ErrNotSaved}, <-outcomes)
 	})
 }
+
+func TestASmallBatchIsHeldLongerForEachUnansweredOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lane := newWriteLane(nil, maxPendingRoutineWrites, routineSmallBatchCount)
+		addWrite := func() (sentCount int) {
+			_, err := lane.startWrite(&wire.Write{}, 1, func(*wire.WriteResult, error) {})
+			require.NoError(t, err)
+			return len(lane.takeBatch(nil).GetRequests())
+		}
+		assert.Equal(t, []int{1, 1, 0, 2, 0}, []int{addWrite(), addWrite(), addWrite(), addWrite(), addWrite()})
+		time.Sleep(holdPerBatch)
+		assert.Nil(t, lane.takeBatch(nil))
+		time.Sleep(holdPerBatch)
+		assert.Len(t, lane.takeBatch(nil).GetRequests(), 1)
+	})
+}
