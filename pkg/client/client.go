@@ -40,6 +40,7 @@ type Client struct {
 	Token string
 	// HTTPClient is nil for WithHealthChecks(http.DefaultClient). Whatever its settings, a redirect is
 	// followed only if it keeps the method, the host and HTTPS.
+	// In a download or an event stream, its Timeout applies to each pause.
 	HTTPClient *http.Client
 	// MaxAttempts applies to each node. It is 0 for DefaultMaxAttempts, and 1 for no retries.
 	MaxAttempts uint
@@ -82,6 +83,8 @@ type request struct {
 	isPreview bool
 	// isStream is set if the caller reads the response's body as it arrives.
 	isStream bool
+	// minReadTimeout overrides a lower HTTPClient.Timeout, for a stream that has heartbeats.
+	minReadTimeout time.Duration
 	// isEditable is set if the caller may write the response back, so that no field of it may be dropped.
 	isEditable bool
 	// unresolvedErr is the error of a write attempt that may have been applied. A call guards it with its mutex.

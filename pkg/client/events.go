@@ -121,7 +121,7 @@ func (c *Client) readEventStream(ctx context.Context, filter *EventFilter, handl
 	r := newGetRequest("/v1/events", newQuery(map[string]string{
 		"type": strings.Join(filter.Types, ","), "depot": filter.Depot, "charger": filter.Charger, "tier": filter.Tier, "after": filter.After,
 	}, nil))
-	r.isStream = true
+	r.isStream, r.minReadTimeout = true, 2*silenceTimeout
 	response, err := c.send(ctx, r)
 	if err != nil {
 		return err

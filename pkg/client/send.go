@@ -280,7 +280,12 @@ func (c *call) sendOnce(ctx context.Context, baseURL string) (*http.Response, er
 	if c.encodedBody != nil {
 		httpRequest.Header.Set("Content-Type", "application/json")
 	}
-	response, err := restrictRedirects(cmp.Or(c.client.HTTPClient, getDefaultHTTPClient())).Do(httpRequest)
+	var response *http.Response
+	if httpClient := restrictRedirects(cmp.Or(c.client.HTTPClient, getDefaultHTTPClient())); c.isStream {
+		response, err = openStream(httpClient, httpRequest, c.minReadTimeout)
+	} else {
+		response, err = httpClient.Do(httpRequest)
+	}
 	if err != nil {
 		return nil, err
 	}

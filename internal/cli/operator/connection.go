@@ -43,7 +43,7 @@ func (o *connectionOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.caFile, "ca-file", "", "PEM `file` of the api's CA, instead of the system's ($AMPGRANT_CA_FILE)")
 	flags.StringVar(&o.manifestFile, "cluster", "",
 		"cluster.json `file` of 'ampgrant dev' ($AMPGRANT_CLUSTER; default "+DefaultDevDirectory+"/cluster.json)")
-	flags.DurationVar(&o.requestTimeout, "request-timeout", 30*time.Second, "limit of each attempt of a request")
+	flags.DurationVar(&o.requestTimeout, "request-timeout", 30*time.Second, "limit of each attempt of a request, or of each pause of a download")
 }
 
 // newClient returns a client whose attempts may take waitTimeout longer than the flag allows.
