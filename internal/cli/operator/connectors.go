@@ -17,7 +17,8 @@ func (r *report) addConnectors(chargers ...client.ChargerStatus) {
 				hasTable = true
 			}
 			state, vehicle := strings.ReplaceAll(connector.State, "_", " "), connector.Vehicle
-			if !charger.Connected {
+			isCurrent := charger.Connected && charger.Responsive
+			if !isCurrent {
 				state = "was " + state
 			}
 			if connector.HasUnknownTag {
@@ -27,7 +28,7 @@ func (r *report) addConnectors(chargers ...client.ChargerStatus) {
 			if connector.StateOfChargePercent != nil {
 				battery = fmt.Sprintf("%d%%", *connector.StateOfChargePercent)
 			}
-			if connector.PowerWatts != nil && connector.HasVehicle {
+			if connector.PowerWatts != nil && connector.HasVehicle && isCurrent {
 				power = formatKilowatts(int64(*connector.PowerWatts))
 			}
 			if connector.SessionEnergyWh != nil {
