@@ -129,3 +129,16 @@ func TestBulkWriterReportsWhetherAFailedWriteMayBeSaved(t *testing.T) {
 	_, err = writer.DeleteRule(t.Context(), "a", client.WriteOptions{})
 	require.NoError(t, err)
 }
+
+func TestBothFormsOfACreationAreOneRequest(t *testing.T) {
+	f := newFixture(t)
+	sendSingly := func(id string) string {
+		return strings.TrimSpace(f.send("operator", "PUT /v1/rules/"+id, operatorCapJSON, "If-None-Match: *", "Idempotency-Key: "+id).body)
+	}
+	sendInBulk := func(id string) string {
+		body := fmt.Sprintf(`[{"id": %q, "rule": %s, "if_version": 0, "idempotency_key": %[1]q}]`, id, operatorCapJSON)
+		return fmt.Sprintf(`{"version":%d}`, f.send("operator", bulkRoute, body).decodeBulkResults(t)[0].Version)
+	}
+	assert.Equal(t, sendSingly("a"), sendInBulk("a"))
+	assert.Equal(t, sendInBulk("b"), sendSingly("b"))
+}

@@ -151,6 +151,8 @@ const (
 	RoundedReadingPower = Behavior(Version5)
 	// NoFormerTariffs keeps nothing of a replaced tariff, so its successor prices the energy that is reported late.
 	NoFormerTariffs = Behavior(Version5)
+	// DistinctFormsOfACreation takes "If-None-Match: *" and the version 0 under one idempotency key for different requests.
+	DistinctFormsOfACreation = Behavior(Version5)
 )
 
 // The behaviours of the record store that end with v0.5.0. They apply by the format version of a record entry.

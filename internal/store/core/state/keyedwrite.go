@@ -59,7 +59,8 @@ func (s *State) applyKeyedWrite(prepared *wire.ClientWrite) *wire.WriteResult {
 // so that a call which is repeated across a rotation is not applied twice.
 func (s *State) answerRepeat(prepared *wire.ClientWrite, caller *wire.Token, earlier *idempotency.Record) *wire.WriteResult {
 	write, isReleased := prepared.Write, earlier.TokenFingerprint == 0
-	isSameBody := earlier.BodyHash == prepared.BodyHash || isReleased && slices.Contains(prepared.ReleasedBodyHashes, earlier.BodyHash)
+	acceptsOtherForms := isReleased || write.GetRules() != nil && !s.isReplaying(migrate.DistinctFormsOfACreation)
+	isSameBody := earlier.BodyHash == prepared.BodyHash || acceptsOtherForms && slices.Contains(prepared.ReleasedBodyHashes, earlier.BodyHash)
 	isSameToken := isReleased || earlier.TokenFingerprint == caller.GetFingerprint()
 	isSameCall := write.CallUnixMicros != 0 && earlier.CallTime.GetUnixMicros() == write.CallUnixMicros
 	switch {

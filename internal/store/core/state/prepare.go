@@ -55,7 +55,28 @@ func PrepareWrite(write *wire.Write) (*wire.ClientWrite, *wire.Refusal) {
 		}
 		prepared.ReleasedBodyHashes = append(prepared.ReleasedBodyHashes, hash)
 	}
+	if equivalent := findEquivalentCreation(write.GetRules().GetOperations()); equivalent != nil {
+		hash, err := hashChange(&wire.Write{Change: &wire.Write_Rules{Rules: &wire.RuleBatch{Operations: []*wire.RuleOperation{equivalent}}}})
+		if err != nil {
+			return nil, refusals.ConvertError(err)
+		}
+		prepared.ReleasedBodyHashes = append(prepared.ReleasedBodyHashes, hash)
+	}
 	return prepared, nil
+}
+
+// findEquivalentCreation returns a single operation with "If-None-Match: *" as one with the version 0, or the reverse, and otherwise nil.
+func findEquivalentCreation(operations []*wire.RuleOperation) *wire.RuleOperation {
+	if len(operations) != 1 {
+		return nil
+	}
+	switch operation := operations[0]; {
+	case operation.Precondition == nil && operation.IfVersion != nil && *operation.IfVersion == 0:
+		return &wire.RuleOperation{Id: operation.Id, Rule: operation.Rule, Precondition: &wire.Precondition{IfNoneMatch: &wire.VersionSet{Any: true}}}
+	case operation.IfVersion == nil && operation.Precondition.GetIfMatch() == nil && operation.Precondition.GetIfNoneMatch().GetAny():
+		return &wire.RuleOperation{Id: operation.Id, Rule: operation.Rule, IfVersion: new(uint64(0))}
+	}
+	return nil
 }
 
 func hashChange(write *wire.Write) (uint64, error) {
