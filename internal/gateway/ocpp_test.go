@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"context"
 	"encoding/base64"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -27,6 +28,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/gateway/ocppserver"
 	"github.com/veltra-depots/ampgrant/internal/store/recordclient/recordtest"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 // ocppGateway relays one charger with a password to a CSMS that counts its requests.
@@ -219,6 +221,16 @@ func TestAnotherGatewayKeepsTheChoiceOfTheCSMSInItsOutage(t *testing.T) {
 	require.Eventually(t, func() bool { return g.connectCharger().Subprotocol() == "ocpp2.0.1" }, testTimeout, pollInterval)
 	other := startOCPPGatewayWithRecords(t, g.records, "a")
 	require.Eventually(t, func() bool { return other.connectCharger().Subprotocol() == "ocpp2.0.1" }, testTimeout, pollInterval)
+}
+
+func TestKnownFaultOfAVersionThatIsChosenBeforeAnyAnswerOfTheCSMS(t *testing.T) {
+	t.Parallel()
+	var failure error
+	// This CSMS refuses each upgrade. It would speak only 2.0.1.
+	if version := startOCPPGateway(t, "a").connectCharger().Subprotocol(); version != "ocpp2.0.1" {
+		failure = fmt.Errorf("the charger has got %s", version)
+	}
+	knownbug.ExpectFailure(t, "a gateway guesses the version of the CSMS", "has got ocpp1.6", failure)
 }
 
 func TestCSMSIsDialedAgainOnlyOnceTheChargerHasAnsweredAPing(t *testing.T) {

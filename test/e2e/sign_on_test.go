@@ -21,6 +21,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
 	"github.com/veltra-depots/ampgrant/pkg/client"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 // signOnCluster has an api node that starts before its identity provider, which is the npm package oidc-provider.
@@ -143,6 +144,21 @@ func TestPersonSignsOnWithTheCLIAndIsNamedInTheAuditTrail(t *testing.T) {
 	c.runCLI("token revoke north-staff")
 	_, err = client.New(c.APIURL, bob.Bearer).GetOwnToken(t.Context())
 	assert.ErrorContains(t, err, "unknown or revoked")
+}
+
+func TestKnownFaultOfAPersonWhoHasLeftTheirGroup(t *testing.T) {
+	t.Parallel()
+	c := startSignOnCluster(t)
+	anonymous := client.New(c.APIURL, "")
+	member, err := anonymous.SignOn(t.Context(), client.SignOnRequest{IDToken: c.fetchIDToken("ampgrant", "ada+north")})
+	require.NoError(t, err)
+	_, err = anonymous.SignOn(t.Context(), client.SignOnRequest{IDToken: c.fetchIDToken("ampgrant", "ada+guests")})
+	require.ErrorContains(t, err, "none of the 1 groups of ada@example.com has a token")
+	var failure error
+	if _, err := client.New(c.APIURL, member.Bearer).GetOwnToken(t.Context()); err == nil {
+		failure = errors.New("the token of a former member works")
+	}
+	knownbug.ExpectFailure(t, "a token outlasts its person's membership", "former member works", failure)
 }
 
 func TestPersonSignsOnToTheDashboard(t *testing.T) {
