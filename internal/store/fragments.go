@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -12,42 +13,49 @@ import (
 // therefore enters the log in fragments, a few at a time, with other entries between
 // them. Only the last fragment changes the state, so only it waits for its lane's window.
 const (
-	// maxFragmentBytes is also the size of the largest bulk entry that stays whole.
-	maxFragmentBytes = 256 << 10
-	// fragmentWindowCount bounds the leading fragments that are in the log and not yet
+	// A fragment has the size of the links' room, within these bounds. So has the largest bulk entry that stays whole.
+	minFragmentBytes, maxFragmentBytes = 16 << 10, 256 << 10
+	// fragmentWindowCount fragments of maxFragmentBytes bound the leading ones that are in the log and not yet
 	// committed. They take 0.1 s to reach two followers at 300 Mbit/s, and allow 30 MB/s
 	// while a commit takes 70 ms.
 	fragmentWindowCount = 8
 )
 
-// splitEntry makes the proposal stand for the last fragment of its encoded entry. It
-// keeps its size and its decoded writes.
-func (p *proposal) splitEntry() (err error) {
-	var fragments []*wire.Fragment
-	for data := range slices.Chunk(p.data[proposalIDBytes:], maxFragmentBytes) {
-		fragments = append(fragments, &wire.Fragment{Lane: uint32(p.lane), Index: uint32(len(fragments)), Data: data})
-	}
-	last := fragments[len(fragments)-1]
-	last.IsLast = true
-	p.leadingFragments, p.entry.Fragment = fragments[:len(fragments)-1], last
-	p.data, err = encodeEntry(&wire.Entry{Fragment: last})
-	return err
+func (g *linkGate) getFragmentBytes() int {
+	return min(max(g.routineRoomBytes, minFragmentBytes), maxFragmentBytes)
+}
+
+// needsFragment reports whether the rest of the proposal is too large for one entry. Many small writes share one too.
+func (g *linkGate) needsFragment(next *proposal) bool {
+	return len(next.data) > proposalIDBytes+g.getFragmentBytes() && (next.lane.isBulk() || next.lane.isRoutine() && len(next.data) > g.routineRoomBytes)
 }
 
 // advanceFragmentsLocked proposes the next leading fragment of the first proposal of a lane, unless it must wait.
 func (p *proposer) advanceFragmentsLocked(l lane) (hasAdvanced bool) {
-	whole := p.lanes.queues[l][0]
-	if len(whole.leadingFragments) == 0 || p.fragmentInLogCount >= fragmentWindowCount || p.lanes.gate.isClosed(whole) {
+	whole, gate := p.lanes.queues[l][0], &p.lanes.gate
+	if !gate.needsFragment(whole) || p.fragmentInLogBytes >= fragmentWindowCount*maxFragmentBytes || gate.isClosed(whole) {
 		return false
 	}
-	if err := p.proposeFragmentLocked(whole.leadingFragments[0]); err != nil {
+	data := whole.data[proposalIDBytes:][:gate.getFragmentBytes()]
+	if err := p.proposeFragmentLocked(&wire.Fragment{Lane: uint32(l), Index: whole.fragmentCount, Data: data}); err != nil {
 		// Without its last fragment in the log, it will never be applied.
 		p.lanes.dequeueProposal(l).handleFailure(err)
 		return true
 	}
-	whole.leadingFragments = whole.leadingFragments[1:]
-	p.fragmentInLogCount++
+	whole.data = whole.data[len(data):]
+	whole.fragmentCount++
+	p.fragmentInLogBytes += len(data)
 	return true
+}
+
+// encodeLastFragment makes a proposal whose leading fragments are in the log stand for its last one. It
+// keeps its size and its decoded writes.
+func (p *proposal) encodeLastFragment() (err error) {
+	if p.hasProposedFragments() {
+		p.entry.Fragment = &wire.Fragment{Lane: uint32(p.lane), Index: p.fragmentCount, Data: p.data[proposalIDBytes:], IsLast: true}
+		p.data, err = encodeEntry(&wire.Entry{Fragment: p.entry.Fragment})
+	}
+	return err
 }
 
 func (p *proposer) proposeFragmentLocked(fragment *wire.Fragment) (err error) {
@@ -59,7 +67,7 @@ func (p *proposer) proposeFragmentLocked(fragment *wire.Fragment) (err error) {
 }
 
 func (p *proposal) hasProposedFragments() bool {
-	return p.entry.Fragment != nil && len(p.leadingFragments) < int(p.entry.Fragment.Index)
+	return p.fragmentCount > 0
 }
 
 func (p *proposal) isLeadingFragment() bool {
@@ -140,10 +148,11 @@ func (t *fragmentTable) assembleEntry(proposalID uint64, applied *proposal) erro
 	if len(entry.Writes) > 0 {
 		return nil // This member has proposed it.
 	}
-	data := make([]byte, 0, len(parts)*maxFragmentBytes)
-	for _, part := range parts {
-		data = append(data, part.Data...)
+	contents := make([][]byte, len(parts))
+	for index, part := range parts {
+		contents[index] = part.Data
 	}
+	data := bytes.Join(contents, nil)
 	// Only the decoder can tell that fragments without ids belong to another entry.
 	if parts[0].ProposalId == 0 && new(wire.Entry).UnmarshalVT(data) != nil {
 		data = nil

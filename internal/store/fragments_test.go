@@ -94,7 +94,7 @@ func TestLargeEntryFailsIfTheLogRefusesAFragment(t *testing.T) {
 	}
 	assert.Equal(t, []error{replica.ErrNotLeader}, failures)
 	assert.Zero(t, proposer.lanes.backlogBytes)
-	assert.Zero(t, proposer.fragmentInLogCount)
+	assert.Zero(t, proposer.fragmentInLogBytes)
 }
 
 // buildFragments returns the log entries of one write, each time from a new proposer.

@@ -157,7 +157,7 @@ func (s *laneSet) mustWait(submitted *proposal, now time.Time) bool {
 
 func (s *laneSet) isWindowOpen(next *proposal, now time.Time) bool {
 	switch {
-	case len(next.leadingFragments) > 0 || s.gate.isClosed(next) || s.isThrottled(next.lane, now):
+	case s.gate.needsFragment(next) || s.gate.isClosed(next) || s.isThrottled(next.lane, now):
 		return false
 	case next.lane == laneControl || next.lane == laneSafety:
 		return true
@@ -211,7 +211,9 @@ func (s *laneSet) getAdmissionOrder() [laneCount - 1]lane {
 
 func (s *laneSet) dequeueMerged(l lane) *proposal {
 	next := s.dequeueProposal(l)
-	isMergeable := func(p *proposal) bool { return p.changesTotals && p.sizeBytes < windowBytes/2 }
+	isMergeable := func(p *proposal) bool {
+		return p.changesTotals && p.sizeBytes < windowBytes/2 && !p.hasProposedFragments()
+	}
 	for len(s.queues[l]) > 0 && isMergeable(next) && isMergeable(s.queues[l][0]) && len(next.entry.Writes) < maxMergedWriteCount {
 		next.appendWrites(s.dequeueProposal(l))
 	}

@@ -176,3 +176,16 @@ func TestDepotWriteThatWaitsIsReplacedByItsSuccessor(t *testing.T) {
 	assert.Zero(t, link.proposer.lanes.backlogBytes)
 	assert.Empty(t, link.proposer.lanes.gate.waitingWrites)
 }
+
+func TestFragmentsHaveTheSizeThatSlowLinksCarry(t *testing.T) {
+	for _, l := range []lane{laneBulkOperator, laneOperator} {
+		synctest.Test(t, func(t *testing.T) {
+			link := newSlowLink(t, 100_000)
+			link.submitProposal(l, maxFragmentBytes-100)
+			link.submitProposal(l, 2*maxFragmentBytes)
+			link.runFor(12*time.Second, func() { link.submitProposal(laneSafety, 100) })
+			assert.NotEmpty(t, link.outcomes[l].commitDelays)
+			assert.Less(t, slices.Max(link.outcomes[laneSafety].commitDelays), 300*time.Millisecond)
+		})
+	}
+}

@@ -38,8 +38,8 @@ type proposal struct {
 	data                     []byte
 	sizeBytes                int
 	submittedAt, committedAt time.Time
-	// leadingFragments must enter the log before data does. See splitEntry.
-	leadingFragments []*wire.Fragment
+	// fragmentCount leading fragments are in the log. data then has only the rest of the entry, after proposalIDBytes.
+	fragmentCount uint32
 }
 
 // encodeEntry leaves room for the proposal id before the entry, and for its header after it.
@@ -84,8 +84,8 @@ type proposer struct {
 	lanes  laneSet
 	// unapplied is in log order.
 	unapplied []unappliedEntry
-	// fragmentInLogCount counts the leading fragments in inLog.
-	fragmentInLogCount int
+	// fragmentInLogBytes is the data of the leading fragments in inLog.
+	fragmentInLogBytes int
 }
 
 func newProposer(log replicatedLog, term uint64, clock logClock, metrics *metrics) *proposer {
@@ -100,11 +100,6 @@ func (p *proposer) submitProposal(submitted *proposal, lane lane) (err error) {
 		return err
 	}
 	submitted.sizeBytes = len(submitted.data)
-	if lane.isBulk() && submitted.sizeBytes > proposalIDBytes+maxFragmentBytes {
-		if err := submitted.splitEntry(); err != nil {
-			return err
-		}
-	}
 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -113,7 +108,7 @@ func (p *proposer) submitProposal(submitted *proposal, lane lane) (err error) {
 		return replica.ErrOverloaded
 	case p.lanes.mustWait(submitted, time.Now()):
 		p.lanes.enqueueProposal(submitted)
-		if len(submitted.leadingFragments) > 0 {
+		if p.lanes.gate.needsFragment(submitted) {
 			p.refillWindowsLocked()
 		}
 		return nil
@@ -124,6 +119,9 @@ func (p *proposer) submitProposal(submitted *proposal, lane lane) (err error) {
 // proposeLocked stamps the entry and appends it to the log. The time is read under
 // the mutex, so that no entry has a time for which the offsets follow later.
 func (p *proposer) proposeLocked(next *proposal) error {
+	if err := next.encodeLastFragment(); err != nil {
+		return err
+	}
 	now := p.clock.getDate(p.log, next.entry.ClockUpdate)
 	header := &wire.Entry{ClockUpdate: p.clock.start, FormatVersion: max(p.clusterVersion, wire.MinPeerVersion), UnixMicros: now.UnixMicro()}
 	// Many rules may end at once, so their deletion waits for the record store as an operator's batch does.
@@ -168,7 +166,7 @@ func (p *proposer) takeProposals(ids ...uint64) []*proposal {
 		proposals[index] = committed
 		delete(p.inLog, id)
 		if committed.isLeadingFragment() {
-			p.fragmentInLogCount--
+			p.fragmentInLogBytes -= len(committed.entry.Fragment.Data)
 			continue
 		}
 		committed.committedAt = time.Now()

@@ -6,7 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Backlog is what the network has yet to take of a distant connection, after compression.
+// Backlog is what the network has yet to take of a distant connection, in bytes before compression at its recent ratio.
 type Backlog struct {
 	UnsentBytes int
 	// BytesPerSecond is what the congestion window allows now.
@@ -29,9 +29,10 @@ func (s *Sender[T]) MeasureBacklog() (backlog Backlog, isDistant bool) {
 		return Backlog{}, true // A closed socket takes nothing.
 	}
 	roundTrip := time.Duration(max(info.Rtt, info.Min_rtt)) * time.Microsecond
+	ratio := s.connection.compressor.getRatio()
 	return Backlog{
-		UnsentBytes:    int(info.Notsent_bytes) + int(socket.unsentBytes.Load()),
-		BytesPerSecond: float64(info.Snd_cwnd) * float64(info.Snd_mss) / roundTrip.Seconds(),
+		UnsentBytes:    int(ratio * float64(int64(info.Notsent_bytes)+socket.unsentBytes.Load())),
+		BytesPerSecond: ratio * float64(info.Snd_cwnd) * float64(info.Snd_mss) / roundTrip.Seconds(),
 	}, true
 }
 

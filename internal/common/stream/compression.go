@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
 	"slices"
+	"sync/atomic"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -19,12 +21,26 @@ const (
 	compressionWindowBytes = 1 << 20
 	// The payload of a frameCompressed starts with the size of its message.
 	messageSizeBytes = 4
+	// The recent ratio is that of about ratioHorizonBytes of messages. maxExpectedRatio bounds its error if the next ones do not compress.
+	ratioHorizonBytes, maxExpectedRatio = 64 << 10, 4
 )
 
 // compressor's zero value is ready to use.
 type compressor struct {
 	encoder *zstd.Encoder
 	frame   []byte
+	// savedShare is the recent share of the bytes that compression has saved, as a math.Float64bits.
+	savedShare atomic.Uint64
+}
+
+func (c *compressor) recordFrame(messageBytes, frameBytes int) {
+	previous, weight := math.Float64frombits(c.savedShare.Load()), min(float64(messageBytes)/ratioHorizonBytes, 1)
+	c.savedShare.Store(math.Float64bits(previous + weight*(1-float64(frameBytes)/float64(messageBytes)-previous)))
+}
+
+// getRatio may be called concurrently. It is 1 before the first frame.
+func (c *compressor) getRatio() float64 {
+	return min(1/(1-math.Float64frombits(c.savedShare.Load())), maxExpectedRatio)
 }
 
 // Write receives the output of the encoder.
@@ -47,6 +63,7 @@ func (c *compressor) buildFrame(encodedMessage []byte) (frame []byte, err error)
 	}
 	frame, c.frame = c.frame, recycleBuffer(c.frame)
 	putHeader(frame, frameCompressed)
+	c.recordFrame(len(encodedMessage), len(frame))
 	return frame, err
 }
 

@@ -96,3 +96,14 @@ func TestOnlySlowConnectionsCompress(t *testing.T) {
 		})
 	}
 }
+
+func TestTheExpectedRatioFollowsTheRecentMessages(t *testing.T) {
+	var c compressor
+	require.InDelta(t, 1, c.getRatio(), 0)
+	_, err := c.buildFrame(make([]byte, ratioHorizonBytes))
+	require.NoError(t, err)
+	require.InDelta(t, maxExpectedRatio, c.getRatio(), 0)
+	_, err = c.buildFrame(makeRandomBytes(rand.NewChaCha8([32]byte{}), ratioHorizonBytes))
+	require.NoError(t, err)
+	require.InDelta(t, 1, c.getRatio(), 0.01)
+}

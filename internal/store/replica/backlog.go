@@ -11,6 +11,8 @@ import (
 func (r *Replica) MeasureRoom(delay time.Duration) int {
 	r.mutex.Lock()
 	names, requiredCount := r.core.ListReplicatingVoters()
+	// These have yet to reach a socket, for a slow disk or a busy processor.
+	heldBytes := r.core.GetHeldBytes()
 	var links []*peerLink
 	for _, name := range names {
 		if p := r.peers[name]; p != nil {
@@ -25,13 +27,19 @@ func (r *Replica) MeasureRoom(delay time.Duration) int {
 		if sender == nil {
 			continue
 		}
+		waitingBytes := heldBytes + link.getWaitingBytes()
 		if backlog, isDistant := sender.MeasureBacklog(); isDistant {
-			rooms = append(rooms, backlog.GetRoomBytes(delay))
+			rooms = append(rooms, backlog.GetRoomBytes(delay)-waitingBytes)
 		} else {
 			rooms = append(rooms, math.MaxInt)
 		}
 	}
 	return selectMajorityRoom(rooms, requiredCount)
+}
+
+// getWaitingBytes returns the data of the entries that have not reached the link's socket.
+func (p *peerLink) getWaitingBytes() int {
+	return int(p.queuedBytes.Load() + p.takenBytes.Load())
 }
 
 // selectMajorityRoom ignores the followers that a commit does not wait for.

@@ -51,6 +51,8 @@ type peerLink struct {
 	queue      chan outgoingMessage
 	// sender is nil while the link has no stream.
 	sender atomic.Pointer[stream.Sender[replicapb.Envelope]]
+	// queuedBytes is the data of the entries in queue, and takenBytes that of the envelope which the sender may still be encoding.
+	queuedBytes, takenBytes atomic.Int64
 }
 
 type outgoingMessage struct {
@@ -125,6 +127,7 @@ func (p *peer) enqueue(message outgoingMessage) *peerLink {
 	}
 	select {
 	case link.queue <- message:
+		link.queuedBytes.Add(int64(message.GetEntryBytes()))
 	default:
 		p.replica.metrics.droppedMessages.Inc()
 	}
@@ -174,12 +177,16 @@ func (p *peerLink) streamMessages() error {
 
 // takeEnvelope returns nil if the queue is empty. It replaces the content of buffer by the envelope's messages.
 func (p *peerLink) takeEnvelope(buffer *[]byte) (envelope *replicapb.Envelope) {
+	p.takenBytes.Store(0)
 	if *buffer = (*buffer)[:0]; cap(*buffer) > 4*maxEnvelopeBytes {
 		*buffer = nil
 	}
 	for len(*buffer) < maxEnvelopeBytes {
 		select {
 		case message := <-p.queue:
+			sizeBytes := int64(message.GetEntryBytes())
+			p.takenBytes.Add(sizeBytes)
+			p.queuedBytes.Add(-sizeBytes)
 			// A follower would refuse the backlog of an ended term, which would only delay that of the current one.
 			if message.Raft.GetType() == raftpb.MsgApp && message.Raft.GetTerm() < p.replica.term.Load() {
 				continue

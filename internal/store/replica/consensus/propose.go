@@ -52,6 +52,23 @@ func (n *Node) IsHoldingProposals() bool {
 	return n.proposals.isPaced && len(n.proposals.held) > 0
 }
 
+// GetHeldBytes returns the data of the proposals that wait for the next group commit.
+func (n *Node) GetHeldBytes() int {
+	return getDataBytes(n.proposals.held)
+}
+
+// GetEntryBytes returns the data of the message's entries.
+func (m Message) GetEntryBytes() int {
+	return getDataBytes(m.Raft.GetEntries())
+}
+
+func getDataBytes(entries []*raftpb.Entry) (sizeBytes int) {
+	for _, entry := range entries {
+		sizeBytes += len(entry.GetData())
+	}
+	return sizeBytes
+}
+
 // ReleaseBatch allows the next batch of proposals.
 func (n *Node) ReleaseBatch() {
 	n.proposals.isPaced = false
