@@ -40,7 +40,7 @@ type directoryCache struct {
 	store   siteStore
 	current atomic.Pointer[directory]
 	// connections is keyed by address and used by the watch's goroutine only.
-	connections map[string]*node.Client
+	connections map[string]*node.ClientPair
 }
 
 func newDirectoryCache(localNode *node.Node, store siteStore) *directoryCache {
@@ -86,13 +86,13 @@ func (c *directoryCache) update(entries *wire.Directory) {
 // connectControllers dials the new addresses and closes the unlisted ones.
 func (c *directoryCache) connectControllers(entries []*wire.ControllerEntry) map[string]rpc.ControllerClient {
 	clients := make(map[string]rpc.ControllerClient, len(entries))
-	connections := make(map[string]*node.Client, len(entries))
+	connections := make(map[string]*node.ClientPair, len(entries))
 	for _, entry := range entries {
 		connection := cmp.Or(connections[entry.Address], c.connections[entry.Address])
 		delete(c.connections, entry.Address)
 		if connection == nil {
 			var err error
-			if connection, err = c.node.Dial(entry.Address, pki.RoleController); err != nil {
+			if connection, err = c.node.DialPair(entry.Address, pki.RoleController); err != nil {
 				c.node.Logger.Warn("cannot dial controller", "controller", entry.Name, "address", entry.Address, "error", err)
 				continue
 			}

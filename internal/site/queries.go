@@ -3,7 +3,6 @@ package site
 import (
 	"context"
 	"strings"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -16,14 +15,10 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
 )
 
-// queryTimeout exceeds the timeout of every query at an api node.
-const queryTimeout = 5 * time.Second
-
 // AnswerQuery implements storeclient.Site.
 func (s *site) AnswerQuery(ctx context.Context, query *wire.SiteQuery) *wire.SiteAnswer {
 	tokenMetadata, _ := metadata.FromOutgoingContext(node.WithTokenID(ctx, query.TokenId))
-	ctx, cancel := context.WithTimeout(node.WithLocalPeer(metadata.NewIncomingContext(ctx, tokenMetadata), pki.Peer{Role: pki.RoleAPI}), queryTimeout)
-	defer cancel()
+	ctx = node.WithLocalPeer(metadata.NewIncomingContext(ctx, tokenMetadata), pki.Peer{Role: pki.RoleAPI})
 	call := &queryCall{ctx: ctx, request: query.Request}
 	result := status.Convert(call.run(s.controller, query.Method))
 	return &wire.SiteAnswer{Number: query.Number, Responses: call.responses, Code: uint32(result.Code()), Message: result.Message()}

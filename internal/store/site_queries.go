@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/common/stream"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
 )
@@ -22,7 +24,7 @@ const (
 	siteReportTimeout = 10 * time.Second
 	// maxSiteReportBytes bounds what one site adds to every list of depots. A depot's labels take up to half of it.
 	maxSiteReportBytes = 64 << 10
-	// maxSiteQueryCount bounds the queries that wait for one site.
+	// maxSiteQueryCount bounds the queries that wait for one stream.
 	maxSiteQueryCount = 64
 )
 
@@ -30,6 +32,14 @@ const (
 type siteTable struct {
 	mutex sync.Mutex
 	links map[string]*siteLink
+	// bulkLinks has the open streams for the queries that are not urgent.
+	bulkLinks map[sitePair]*siteLink
+}
+
+// sitePair identifies the two streams of a site. Its id is 0 for a site that has only one.
+type sitePair struct {
+	name string
+	id   uint64
 }
 
 // siteLink is one stream of a site.
@@ -40,6 +50,7 @@ type siteLink struct {
 	slots   *semaphore.Weighted
 
 	// siteTable.mutex guards the fields below.
+	pair       sitePair
 	report     *wire.SiteReport
 	reportedAt time.Time
 	lastNumber uint64
@@ -59,9 +70,13 @@ func (s *server) ServeSite(transport rpc.Store_ServeSiteServer) error {
 	link := &siteLink{
 		peer: peer, ctx: ctx, queries: make(chan *wire.SiteQuery), slots: semaphore.NewWeighted(maxSiteQueryCount), waiters: map[uint64]chan<- *wire.SiteAnswer{},
 	}
+	defer s.sites.removeBulkLink(link)
 	s.runStream(ctx, cancel, func() error { return link.sendQueries(transport) }, func() error {
 		for {
 			message, err := transport.Recv()
+			if message.GetIsBulk() {
+				stream.PaceUplink(ctx)
+			}
 			if err == nil {
 				err = s.sites.handleMessage(link, message, time.Now())
 			}
@@ -100,6 +115,14 @@ func (t *siteTable) handleMessage(link *siteLink, message *wire.SiteMessage, now
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if message.StreamPairId != 0 && link.pair.id == 0 && link.ctx.Err() == nil {
+		if link.pair = (sitePair{link.peer.Name, message.StreamPairId}); message.IsBulk {
+			if t.bulkLinks == nil {
+				t.bulkLinks = map[sitePair]*siteLink{}
+			}
+			t.bulkLinks[link.pair] = link
+		}
+	}
 	if message.Report != nil {
 		if t.links == nil {
 			t.links = map[string]*siteLink{}
@@ -116,13 +139,21 @@ func (t *siteTable) handleMessage(link *siteLink, message *wire.SiteMessage, now
 	return nil
 }
 
+func (t *siteTable) removeBulkLink(link *siteLink) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.bulkLinks[link.pair] == link {
+		delete(t.bulkLinks, link.pair)
+	}
+}
+
 // QuerySite returns the site's answer unchecked. The api node decodes it, and knows which depot it may describe.
 func (s *server) QuerySite(ctx context.Context, query *wire.SiteQuery) (*wire.SiteAnswer, error) {
 	if err := node.RequireRole(ctx, pki.RoleAPI); err != nil {
 		return nil, err
 	}
 	errSilent := status.Errorf(codes.Unavailable, "the site %q does not report to %s", query.SiteName, s.node.Name)
-	link := s.sites.findLink(query.SiteName, time.Now())
+	link := s.sites.findLink(query.SiteName, node.IsUrgentCall(query.Method, nil), time.Now())
 	if link == nil {
 		return nil, errSilent
 	}
@@ -147,13 +178,17 @@ func (s *server) QuerySite(ctx context.Context, query *wire.SiteQuery) (*wire.Si
 }
 
 // findLink returns nil for a site that is silent, so that no query waits for a cut uplink.
-func (t *siteTable) findLink(name string, now time.Time) *siteLink {
+func (t *siteTable) findLink(name string, isUrgent bool, now time.Time) *siteLink {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if link := t.links[name]; link != nil && now.Sub(link.reportedAt) < wire.SiteSilenceTimeout {
+	switch link := t.links[name]; {
+	case link == nil || now.Sub(link.reportedAt) >= wire.SiteSilenceTimeout:
+		return nil
+	case isUrgent:
 		return link
+	default:
+		return cmp.Or(t.bulkLinks[link.pair], link)
 	}
-	return nil
 }
 
 // addWaiter sets query.Number.

@@ -24,7 +24,7 @@ func TestSpareSiteReplacesOnlyASilentOrClosedOwner(t *testing.T) {
 			report.Summary = &wire.DepotSummary{DepotId: "north"}
 		}
 		require.NoError(t, table.handleMessage(link, &wire.SiteMessage{Report: report}, now))
-		return table.findLink(peer.Name, now)
+		return table.findLink(peer.Name, false, now)
 	}
 
 	assert.Same(t, owner, sendReport(owner))
@@ -34,4 +34,22 @@ func TestSpareSiteReplacesOnlyASilentOrClosedOwner(t *testing.T) {
 	assert.Same(t, owner, sendReport(owner))
 	closeOwner()
 	assert.Same(t, spare, sendReport(spare))
+}
+
+func TestOnlyUrgentQueriesShareTheStreamOfASitesReports(t *testing.T) {
+	var table siteTable
+	peer, now := pki.Peer{Name: "site-north", DepotID: "north"}, time.Now()
+	openLink := func(pairID uint64, isBulk bool) *siteLink {
+		link := &siteLink{peer: peer, ctx: t.Context()}
+		require.NoError(t, table.handleMessage(link, &wire.SiteMessage{StreamPairId: pairID, IsBulk: isBulk}, now))
+		return link
+	}
+	reporting, bulk := openLink(1, false), openLink(1, true)
+	openLink(2, true)
+	require.NoError(t, table.handleMessage(reporting, &wire.SiteMessage{Report: &wire.SiteReport{}}, now))
+
+	assert.Same(t, reporting, table.findLink(peer.Name, true, now))
+	assert.Same(t, bulk, table.findLink(peer.Name, false, now))
+	table.removeBulkLink(bulk)
+	assert.Same(t, reporting, table.findLink(peer.Name, false, now))
 }

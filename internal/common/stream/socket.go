@@ -58,6 +58,8 @@ type Socket struct {
 	unsent []byte
 	// unsentBytes is the length of unsent, for readers that must not wait for a flush.
 	unsentBytes atomic.Int64
+	// window applies to a flush that may block.
+	window Window
 }
 
 // NewSocket wraps a *net.TCPConn before its TLS handshake.
@@ -177,8 +179,12 @@ func (s *Socket) flush(mayBlock bool) (isEmpty bool, err error) {
 	rest := s.unsent
 	pollErr := s.raw.Write(func(descriptor uintptr) (isDone bool) {
 		for err = nil; err == nil && len(rest) > 0; {
-			var sentBytes int
-			sentBytes, err = socket.Write(int(descriptor), rest)
+			sentBytes := len(rest)
+			if mayBlock {
+				sentBytes = min(sentBytes, s.waitForRoomLocked())
+			}
+			sentBytes, err = socket.Write(int(descriptor), rest[:sentBytes])
+			s.window.ChargeBytes(sentBytes)
 			rest = rest[sentBytes:]
 			s.unsentBytes.Store(int64(len(rest)))
 		}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/common/stream"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
@@ -83,6 +84,9 @@ func (t *networkTransport) runSession(address string, streamNumber uint64) error
 func (s *session) openStream(streamNumber uint64) (err error) {
 	if s.stream, err = s.leader.Execute(s.ctx); err != nil {
 		return err
+	}
+	if s.node.Credentials.Role == pki.RoleSite {
+		stream.PaceUplink(s.stream.Context())
 	}
 	if err := s.stream.Send(&wire.RecordRequests{ClientId: s.clientID, StreamNumber: streamNumber}); err != nil {
 		return err

@@ -2,7 +2,6 @@ package storeclient
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -117,14 +116,9 @@ func (t *leaderTracker) addMemberLocked(address string) error {
 	if t.members[address] != nil {
 		return nil
 	}
-	connection, err := t.node.Dial(address, pki.RoleStore)
+	connection, err := t.node.DialPair(address, pki.RoleStore)
 	if err != nil {
 		return err
-	}
-	// On a slow link, heartbeats would wait for seconds behind a list or a backup, and a silent member loses its streams.
-	watchConnection, err := t.node.Dial(address, pki.RoleStore)
-	if err != nil {
-		return errors.Join(err, connection.Close())
 	}
 	connection.KeepSpareConnections(countLeaderStreams(t.node.Credentials.Role))
 	ctx, cancel := context.WithCancel(t.ctx)
@@ -137,9 +131,9 @@ func (t *leaderTracker) addMemberLocked(address string) error {
 	}
 	t.goroutines.Go(func() {
 		defer connection.Close()
-		defer watchConnection.Close()
 		for ctx.Err() == nil {
-			err := t.watchMember(ctx, member, rpc.NewStoreClient(watchConnection))
+			// Heartbeats are urgent too, since a silent member loses its streams.
+			err := t.watchMember(ctx, member, rpc.NewStoreClient(connection.Urgent))
 			t.node.Logger.Debug("watch of store member ended", "address", address, "error", err)
 			t.setStatus(member, nil)
 			_ = wait.Sleep(ctx, retryInterval)

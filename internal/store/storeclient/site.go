@@ -2,20 +2,28 @@ package storeclient
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/common/stream"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
 )
 
-// siteRetryInterval replaces retryInterval for a site, whose attempts cross a metered link.
-const siteRetryInterval = 250 * time.Millisecond
+const (
+	// siteRetryInterval replaces retryInterval for a site, whose attempts cross a metered link.
+	siteRetryInterval = 250 * time.Millisecond
+	// siteQueryTimeout exceeds the timeout of every query at an api node.
+	siteQueryTimeout = 5 * time.Second
+)
 
 // Site is what a site node offers to api nodes.
 type Site interface {
@@ -37,36 +45,57 @@ func getTimeouts(localNode *node.Node) (silence, retry time.Duration) {
 	return silenceTimeout, retryInterval
 }
 
-// serveSite replaces reportNode for a site. It runs one stream until that fails.
+// serveSite replaces reportNode for a site. It runs a pair of streams until one fails. No report or urgent query waits behind a large answer.
 func (t *leaderTracker) serveSite(ctx context.Context, member *memberWatch) error {
 	site := t.site.Load()
 	if site == nil {
 		return nil
 	}
+	streams, ctx := errgroup.WithContext(ctx)
+	pairID := rand.Uint64() | 1
+	for _, isBulk := range []bool{false, true} {
+		streams.Go(func() error {
+			return serveSiteStream(ctx, member.store, *site, &wire.SiteMessage{StreamPairId: pairID, IsBulk: isBulk})
+		})
+	}
+	return streams.Wait()
+}
+
+func serveSiteStream(ctx context.Context, store rpc.StoreClient, site Site, opening *wire.SiteMessage) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	stream, err := member.store.ServeSite(ctx, grpc.WaitForReady(true))
+	transport, err := store.ServeSite(ctx, grpc.WaitForReady(true))
 	if err != nil {
 		return err
 	}
-	var sendMutex sync.Mutex
-	send := func(message *wire.SiteMessage) {
-		sendMutex.Lock()
-		defer sendMutex.Unlock()
-		if err := stream.Send(message); err != nil {
+	turn := semaphore.NewWeighted(1)
+	send := func(waitCtx context.Context, message *wire.SiteMessage) {
+		if turn.Acquire(waitCtx, 1) != nil {
+			return
+		}
+		defer turn.Release(1)
+		if err := transport.Send(message); err != nil {
 			cancel(err)
 		}
 	}
-	workers.Go(func() { sendSiteReports(ctx, *site, send) })
+	if send(ctx, opening); opening.IsBulk {
+		stream.PaceUplink(transport.Context())
+	} else {
+		workers.Go(func() { sendSiteReports(ctx, site, func(message *wire.SiteMessage) { send(ctx, message) }) })
+	}
 	for {
-		query, err := stream.Recv()
+		query, err := transport.Recv()
 		if err != nil {
 			return err
 		}
-		// The member bounds the queries that wait.
-		workers.Go(func() { send(&wire.SiteMessage{Answer: (*site).AnswerQuery(ctx, query)}) })
+		// The member bounds the queries that wait, and the timeout the answers that nobody waits for.
+		workers.Go(func() {
+			queryCtx, cancelQuery := context.WithTimeout(ctx, siteQueryTimeout)
+			defer cancelQuery()
+			send(queryCtx, &wire.SiteMessage{Answer: site.AnswerQuery(queryCtx, query)})
+		})
 	}
 }
 
