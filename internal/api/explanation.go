@@ -78,6 +78,8 @@ func describeConstraint(status *client.ChargerStatus) string {
 		return describeCircuitConstraint(status) + describeBaseLoad(constraint)
 	case "scheduled_cap":
 		return fmt.Sprintf("it steps down to %d A ahead of rule %s, which starts in %d s", constraint.Amps, constraint.Rule, (constraint.RemainingMS+999)/1000)
+	case "incoming_cap":
+		return "a new safety cap or reading limits it, ahead of a large update that its controller is still receiving"
 	case "worst_case":
 		return "it follows a cut too slowly to rely on a meter's reading, and gets its share beside max_base_load_amps"
 	case "overload":

@@ -315,7 +315,7 @@ func BenchmarkDepotWithAMillionRules(b *testing.B) {
 	for b.Loop() {
 		c := newController(Config{Node: nodetest.New(b, pkitest.New(b), pki.RoleController, "controller-1"), Reconciler: reconciler.DefaultConfig}, nil)
 		c.applyUpdate(newSessionUpdate(&wire.DepotUpdate{DepotId: "north", Epoch: 1, Revision: 1, DeferredNumber: 1}), 0)
-		c.applyConfirmation(c.readInstant(), &wire.ClockReading{UnixMicros: time.Now().UnixMicro()}, 0)
+		c.applyConfirmation(c.readInstant(), &wire.SessionUpdate{Clock: &wire.ClockReading{UnixMicros: time.Now().UnixMicro()}})
 		require.NoError(b, c.session.largeUpdates.addParts([]*wire.DeferredPart{{Number: 1, Data: data}}))
 		c.eventWorkers.Wait()
 	}

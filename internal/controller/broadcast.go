@@ -21,12 +21,15 @@ const (
 type wideBroadcast struct {
 	// isPending is set while depots may lack Controller.wideRules, and hasSafetyRule if that includes a new safety rule.
 	isPending, hasSafetyRule bool
+	// isBarrier is set if that includes a change that no confirmation may overtake (S21).
+	isBarrier bool
 	// These describe the latest pass. duration is 0 for a short one.
 	endedAt, duration time.Duration
 }
 
 func (b *wideBroadcast) addUpdates(updates []*wire.WideRuleUpdate) {
 	b.isPending = true
+	b.isBarrier = b.isBarrier || slices.ContainsFunc(updates, func(update *wire.WideRuleUpdate) bool { return !update.MayBeOvertaken() })
 	b.hasSafetyRule = b.hasSafetyRule || slices.ContainsFunc(updates, func(update *wire.WideRuleUpdate) bool {
 		return slices.ContainsFunc(update.PutRules, (*wire.Rule).IsSafety)
 	})
@@ -44,7 +47,7 @@ func (c *Controller) broadcastWideRules(inlineBudget time.Duration) {
 	b, wide, startedAt := &c.session.broadcast, c.wideRules.Load(), c.readClock()
 	var depots []*depot
 	for _, d := range c.listDepots() {
-		if c.submitEvent(d, func(r *reconciler.Reconciler) { r.HandleUpdate(c.readInstant(), emptyUpdate, wide) }) {
+		if c.submitEvent(d, b.isBarrier, func(r *reconciler.Reconciler) { r.HandleUpdate(c.readInstant(), emptyUpdate, wide) }) {
 			if depots = append(depots, d); b.hasSafetyRule {
 				d.isUrgent.Store(true)
 			}

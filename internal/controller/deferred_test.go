@@ -55,7 +55,7 @@ func (f *deferralFixture) deferUpdate(update *wire.DepotUpdate) *wire.DepotUpdat
 func (f *deferralFixture) receiveUpdates(updates ...*wire.DepotUpdate) {
 	time.Sleep(time.Millisecond)
 	f.applyUpdate(newSessionUpdate(updates...), maxInlineStepDuration)
-	f.applyConfirmation(f.readInstant(), &wire.ClockReading{UnixMicros: time.Now().UnixMicro()}, 0)
+	f.applyConfirmation(f.readInstant(), &wire.SessionUpdate{Clock: &wire.ClockReading{UnixMicros: time.Now().UnixMicro()}})
 	synctest.Wait()
 }
 
@@ -64,14 +64,14 @@ func (f *deferralFixture) receivePart(index int) {
 	synctest.Wait()
 }
 
-// requireDepot also checks whether the depot has the latest confirmation.
+// requireDepot checks the cap by the applied rules, and whether the depot has the latest confirmation.
 func (f *deferralFixture) requireDepot(depotID string, capAmps int32, revision uint64, isConfirmed bool) {
 	f.t.Helper()
 	var confirmedAt unit.Instant
 	snapshot, err := f.takeSnapshot(depotID, func(d *depot) { confirmedAt = d.reconciler.GetConfirmedAt() })
 	require.NoError(f.t, err)
-	summary := snapshot.Report("").Summary
-	require.Equal(f.t, []any{capAmps, revision, isConfirmed}, []any{summary.CapAmps, summary.Revision, confirmedAt == f.readInstant()})
+	report := snapshot.Report("")
+	require.Equal(f.t, []any{capAmps, revision, isConfirmed}, []any{report.Circuits[0].CapAmps, report.Summary.Revision, confirmedAt == f.readInstant()})
 }
 
 func TestADeferredUpdateHoldsUpOnlyItsOwnDepot(t *testing.T) {

@@ -21,6 +21,8 @@ type storeEvent struct {
 	// applyLarge gets the content of large, and locks the depot itself.
 	large      *largeUpdate
 	applyLarge func(*wire.DepotUpdate)
+	// isBarrier is set for an update that no confirmation may overtake (S21).
+	isBarrier bool
 }
 
 // eventQueue holds the store's events for a depot that is locked or has a large update,
@@ -33,18 +35,37 @@ type eventQueue struct {
 	hasWorker, isBusy atomic.Bool
 	// isUrgent is set while a safety rule is queued.
 	isUrgent atomic.Bool
+	// largeCount and barrierCount are the numbers of such events that are queued or being applied.
+	largeCount, barrierCount atomic.Int32
 	// hasEnded is set with the end of the epoch, under the depot's mutex.
 	hasEnded bool
 
 	mutex   sync.Mutex
 	pending []storeEvent
+	// early has the events that overtake pending.
+	early []func(*reconciler.Reconciler)
+}
+
+// countEvent takes 1 when event is queued, and -1 once it is applied or dropped.
+func (q *eventQueue) countEvent(event storeEvent, change int32) {
+	if event.large != nil {
+		q.largeCount.Add(change)
+	}
+	if event.isBarrier {
+		q.barrierCount.Add(change)
+	}
+}
+
+// awaitsLargeUpdate reports whether a further event may wait for seconds.
+func (d *depot) awaitsLargeUpdate() bool {
+	return d.events.largeCount.Load() > 0
 }
 
 // submitEvent never blocks. If isApplied is false, another goroutine applies the event
 // and then steps the depot. Only the session's receiver calls it.
-func (c *Controller) submitEvent(d *depot, apply func(*reconciler.Reconciler)) (isApplied bool) {
+func (c *Controller) submitEvent(d *depot, isBarrier bool, apply func(*reconciler.Reconciler)) (isApplied bool) {
 	if !d.tryLockForEvent() {
-		c.queueEvent(d, storeEvent{apply: apply})
+		c.queueEvent(d, storeEvent{apply: apply, isBarrier: isBarrier})
 		return false
 	}
 	defer d.mutex.Unlock()
@@ -63,6 +84,7 @@ func (c *Controller) queueEvent(d *depot, event storeEvent) {
 	d.events.mutex.Lock()
 	defer d.events.mutex.Unlock()
 	d.events.pending = append(d.events.pending, event)
+	d.events.countEvent(event, 1)
 	if !d.events.hasWorker.Swap(true) {
 		c.eventWorkers.Go(func() { c.applyQueuedEvents(d) })
 	}
@@ -73,7 +95,7 @@ func (c *Controller) applyQueuedEvents(d *depot) {
 	slots := &c.session.largeWork
 	for event, exists := d.events.takeEvent(); exists; event, exists = d.events.takeEvent() {
 		if event.large == nil {
-			c.applyAndStep(d, func() { d.useReconciler(event.apply) })
+			c.applyAndStep(d, func() { d.applySmallEvent(event) })
 			continue
 		}
 		if <-event.large.arrived; !event.large.isAbandoned {
@@ -86,18 +108,24 @@ func (c *Controller) applyQueuedEvents(d *depot) {
 			slots.release()
 		}
 		event.large.isFinished.Store(true)
+		d.events.countEvent(event, -1)
 	}
+}
+
+func (d *depot) applySmallEvent(event storeEvent) {
+	d.useReconciler(event.apply)
+	d.events.countEvent(event, -1)
 }
 
 // applyAndStep also applies the small events that follow.
 func (c *Controller) applyAndStep(d *depot, applyFirst func()) {
 	applyFirst()
 	for _, event := range d.events.takeSmallEvents() {
-		d.useReconciler(event.apply)
+		d.applySmallEvent(event)
 	}
 	// A step that another goroutine skips from now on would lack its events.
 	d.events.isBusy.Store(false)
-	if d.useReconciler(func(*reconciler.Reconciler) { c.stepDepotLocked(d) }) {
+	if c.stepWithEarlyEvents(d) {
 		// The output leaves with that of the round. In a takeover, each depot would otherwise send a message to each gateway.
 		c.requestSteps([]*depot{d}, maxInlineStepDuration)
 	}
@@ -135,7 +163,7 @@ func (q *eventQueue) dropEventsFrom(update *largeUpdate) {
 	// If the queue lacks the update, the worker is waiting for it.
 	index := max(slices.IndexFunc(q.pending, func(event storeEvent) bool { return event.large == update }), 0)
 	for _, dropped := range q.pending[index:] {
-		if dropped.large != nil {
+		if q.countEvent(dropped, -1); dropped.large != nil {
 			dropped.large.isFinished.Store(true)
 		}
 	}

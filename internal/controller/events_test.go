@@ -35,7 +35,7 @@ func TestALockedDepotDelaysNoOtherAndKeepsItsOrder(t *testing.T) {
 		WideUpdates: []*wire.WideRuleUpdate{{Revision: 3, PutRules: newCap("fleet", &wire.Scope{Fleet: true}, 20)}},
 		Depots:      []*wire.DepotUpdate{{DepotId: "north", Epoch: 1, Revision: 2, PutRules: newCap("own", &wire.Scope{Depot: "north"}, 8)}},
 	})
-	c.applyConfirmation(c.readInstant(), &wire.ClockReading{UnixMicros: 1}, 0)
+	c.applyConfirmation(c.readInstant(), &wire.SessionUpdate{Clock: &wire.ClockReading{UnixMicros: 1}})
 	apply(&wire.SessionUpdate{Depots: []*wire.DepotUpdate{{DepotId: "north", Epoch: 1, Revision: 4, PutRules: newCap("own", &wire.Scope{Depot: "north"}, 10)}}})
 	requireCap("south", 20, 3)
 

@@ -42,6 +42,7 @@ func (c *Controller) applyUpdate(update *wire.SessionUpdate, inlineBudget time.D
 	})
 	if len(update.WideUpdates) > 0 {
 		c.wideRules.Store(wide)
+		c.submitEarlyWideUpdates(update.WideUpdates, (*depot).awaitsLargeUpdate)
 		// A pass that has had to wait is left to a confirmation, which could otherwise never reach all depots.
 		if broadcast.addUpdates(update.WideUpdates); update.Complete || !wasPending && broadcast.isDue(c.readClock()) {
 			c.requestSteps(*touched, 0) // No safety rule waits for the pass.
@@ -80,14 +81,18 @@ func (c *Controller) applyDepotUpdate(change *wire.DepotUpdate, wide *policy.Wid
 			c.replaceClaim(d, r.GetClaim())
 		}
 	}
-	isApplied, putsSafetyRule := false, change.PutsSafetyRule()
+	isApplied, putsSafetyRule, isBarrier := false, change.PutsSafetyRule(), true
+	if isLargeUpdate(change) || d.awaitsLargeUpdate() {
+		isBarrier = isNewStream || !change.MayBeOvertaken()
+		c.submitEarlyUpdate(d, change.BuildEarlyUpdate())
+	}
 	if isLargeUpdate(change) {
-		c.queueEvent(d, storeEvent{large: c.session.largeUpdates.addUpdate(d, change, c.readClock()), applyLarge: func(change *wire.DepotUpdate) {
+		c.queueEvent(d, storeEvent{isBarrier: isBarrier, large: c.session.largeUpdates.addUpdate(d, change, c.readClock()), applyLarge: func(change *wire.DepotUpdate) {
 			d.useReconciler(func(r *reconciler.Reconciler) { apply(r, change) })
 		}})
 	} else {
 		change.DecodeRules()
-		isApplied = c.submitEvent(d, func(r *reconciler.Reconciler) { apply(r, change) })
+		isApplied = c.submitEvent(d, isBarrier, func(r *reconciler.Reconciler) { apply(r, change) })
 	}
 	d.events.receivedRevision = max(d.events.receivedRevision, change.Revision)
 	if isApplied {
@@ -101,8 +106,8 @@ func (c *Controller) applyDepotUpdate(change *wire.DepotUpdate, wide *policy.Wid
 
 // applyConfirmation counts for every depot that the stream has not revoked (S6). With thousands of depots, some confirmations reach
 // only those that have asked for one. For the others that is as if it were lost: the receiver would otherwise do nothing else, and fall behind.
-func (c *Controller) applyConfirmation(startedAt unit.Instant, reading *wire.ClockReading, pending time.Duration) {
-	now := c.readInstant()
+func (c *Controller) applyConfirmation(startedAt unit.Instant, update *wire.SessionUpdate) {
+	now, reading, pending := c.readInstant(), update.Clock, time.Duration(update.PendingMicros)*time.Microsecond
 	c.unconfirmedMutex.Lock()
 	depots := c.unconfirmed
 	for _, d := range depots {
@@ -136,6 +141,9 @@ func (c *Controller) applyConfirmation(startedAt unit.Instant, reading *wire.Clo
 			d.mutex.Unlock()
 		} else {
 			c.queueEvent(d, storeEvent{apply: func(r *reconciler.Reconciler) { confirm(r) }})
+			if d.awaitsLargeUpdate() {
+				c.submitEarlyConfirmation(d, startedAt, update)
+			}
 		}
 	}
 	c.requestSteps(*touched, min(c.session.load.balance, maxInlineStepDuration))
@@ -184,7 +192,7 @@ func (c *Controller) startEpoch(change *wire.DepotUpdate, wide *policy.WideRules
 	if isLargeUpdate(change) {
 		large := c.session.largeUpdates.addUpdate(d, change, c.readClock())
 		large.startsEpoch = true
-		c.queueEvent(d, storeEvent{large: large, applyLarge: start})
+		c.queueEvent(d, storeEvent{large: large, applyLarge: start, isBarrier: true})
 	} else {
 		change.DecodeRules()
 		start(change)

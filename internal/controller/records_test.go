@@ -65,7 +65,7 @@ func TestTakeoverInAnOutageOfTheRecordStoreLosesNoSessionAndNoEvent(t *testing.T
 		reporter.Go(func() { (&recordReporter{controller: c, store: store}).run(ctx) })
 		startEpoch := func(epoch uint64) {
 			c.applyUpdate(&wire.SessionUpdate{Depots: []*wire.DepotUpdate{newAssignment("north", epoch)}}, 0)
-			c.applyConfirmation(c.readInstant(), &wire.ClockReading{UnixMicros: time.Now().UnixMicro()}, 0)
+			c.applyConfirmation(c.readInstant(), &wire.SessionUpdate{Clock: &wire.ClockReading{UnixMicros: time.Now().UnixMicro()}})
 		}
 		reportStatus := func(demandAmps int32, energyWh int64) {
 			d := c.getDepot("north")

@@ -257,6 +257,10 @@ func (s *session) receiveUpdates(stream storeclient.SessionStream) error {
 			}
 			continue
 		}
+		if message.EarlyUpdate != nil {
+			s.receiveEarlyUpdate(message.EarlyUpdate)
+			continue
+		}
 		update, err := assembler.AddMessage(message)
 		if err != nil {
 			return err
@@ -276,7 +280,7 @@ func (s *session) receiveUpdates(stream storeclient.SessionStream) error {
 			s.watchdog.Reset(s.controller.periods.streamTimeout)
 			s.controller.site.recordStoreClock(update.Clock, startedAt, s.controller.readClock())
 			s.controller.timeline.RecordConfirmation(unit.Instant(startedAt), unit.Revision(update.ConfirmedRevision))
-			s.controller.applyConfirmation(unit.Instant(startedAt), update.Clock, time.Duration(update.PendingMicros)*time.Microsecond)
+			s.controller.applyConfirmation(unit.Instant(startedAt), update)
 			s.flush()
 		}
 		s.controller.health.updateStartedAt.Store(0)

@@ -60,7 +60,7 @@ func TestOnlyAnOwnerOfThousandsOfDepotsSkipsConfirmations(t *testing.T) {
 		}
 		isAppliedAfter := func(delay time.Duration) bool {
 			time.Sleep(delay)
-			c.applyConfirmation(c.readInstant(), &wire.ClockReading{UnixMicros: time.Now().UnixMicro()}, 0)
+			c.applyConfirmation(c.readInstant(), &wire.SessionUpdate{Clock: &wire.ClockReading{UnixMicros: time.Now().UnixMicro()}})
 			return c.getDepot("depot-0").reconciler.GetConfirmedAt() == c.readInstant()
 		}
 		addDepots(400)

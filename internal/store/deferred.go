@@ -19,7 +19,7 @@ const (
 	minDeferredItemCount = 16
 	// sizeClassItemCount items take a controller about 20 ms.
 	sizeClassItemCount = 10_000
-	// maxPartsBytes is what a safety rule can find ahead of it: 2 ms at 300 Mbit/s, beside the socket's buffer.
+	// maxPartsBytes is what a safety rule can find ahead of it on a LAN: 2 ms at 300 Mbit/s, beside the socket's buffer.
 	maxPartsBytes = 64 << 10
 	// maxDeferredItemCount bounds the unsent items of a stream, above what the largest state has.
 	maxDeferredItemCount = 5_000_000
@@ -42,6 +42,8 @@ type deferredQueue struct {
 	hasUpdates chan struct{}
 	// messages has the next message, while sendParts builds the one after it.
 	messages chan *wire.SessionUpdate
+	// unsentParts is the rest of a message that the link had no room for. It belongs to the session's sender.
+	unsentParts []*wire.DeferredPart
 
 	mutex      sync.Mutex
 	lastNumber uint64
@@ -72,7 +74,8 @@ func (q *deferredQueue) deferLargeUpdates(depots []*wire.DepotUpdate) bool {
 			q.lastNumber++
 			deferred := &deferredUpdate{number: q.lastNumber, depotID: update.DepotId, itemCount: count, latestSafetyVersion: update.LatestSafetyVersion, update: update}
 			q.all, q.byDepot[update.DepotId], q.itemCount = append(q.all, deferred), append(q.byDepot[update.DepotId], deferred), q.itemCount+count
-			depots[index] = &wire.DepotUpdate{DepotId: update.DepotId, Epoch: update.Epoch, Revision: update.Revision, Readings: update.Readings, DeferredNumber: deferred.number}
+			depots[index] = update.BuildEarlyUpdate()
+			depots[index].DeferredNumber, depots[index].IsRoutine = deferred.number, update.MayBeOvertaken()
 			wait.Notify(q.hasUpdates)
 		}
 		if waiting := q.byDepot[update.DepotId]; len(waiting) > 0 && update.PutsSafetyRule() {
@@ -170,12 +173,30 @@ func (q *deferredQueue) sendParts(ctx context.Context, flush func()) {
 	}
 }
 
-// takeMessage returns nil unless a message is ready.
-func (q *deferredQueue) takeMessage() *wire.SessionUpdate {
-	select {
-	case message := <-q.messages:
-		return message
-	default:
-		return nil
+// hasMessage reports whether takeMessage may be called.
+func (q *deferredQueue) hasMessage() bool {
+	if len(q.unsentParts) == 0 {
+		select {
+		case message := <-q.messages:
+			q.unsentParts = message.DeferredParts
+		default:
+		}
 	}
+	return len(q.unsentParts) > 0
+}
+
+// takeMessage returns parts with up to maxBytes of data.
+func (q *deferredQueue) takeMessage(maxBytes int) *wire.SessionUpdate {
+	message := &wire.SessionUpdate{}
+	for maxBytes > 0 && len(q.unsentParts) > 0 {
+		part := q.unsentParts[0]
+		if rest := part; len(rest.Data) > maxBytes {
+			part = &wire.DeferredPart{Number: rest.Number, Data: rest.Data[:maxBytes], RemainingBytes: rest.RemainingBytes + uint64(len(rest.Data)-maxBytes)}
+			rest.Data = rest.Data[maxBytes:]
+		} else {
+			q.unsentParts[0], q.unsentParts = nil, q.unsentParts[1:]
+		}
+		message.DeferredParts, maxBytes = append(message.DeferredParts, part), maxBytes-len(part.Data)
+	}
+	return message
 }

@@ -53,11 +53,7 @@ type session struct {
 	// proposedAction and handedOverAt belong to the receiver.
 	proposedAction wire.ControllerCommand_Action
 	handedOverAt   time.Time
-	// These belong to takeUpdate.
-	sentRevision    uint64
-	leftoverUpdates []*wire.SessionUpdate
-	// unsentMessages has the remaining fragments of a large update.
-	unsentMessages []*wire.SessionUpdate
+	queue          sessionQueue
 
 	confirmationsMutex sync.Mutex
 	confirmations      confirmationLog
@@ -111,6 +107,7 @@ func (t *leaderTerm) openSession(transport rpc.Store_SessionServer, open *wire.S
 		attached:               make(chan struct{}),
 		hasConfirmationRequest: make(chan struct{}, 1),
 	}
+	opened.queue.window = stream.NewWindow(transport.Context(), opened.isSite())
 	opened.sender = stream.NewSender(transport, opened.takeMessage)
 	registration := newControllerProposal(wire.ControllerCommand_ACTION_REGISTER, id)
 	registration.entry.ControllerCommands[0].Address = open.Address
@@ -300,64 +297,4 @@ func (s *session) queueConfirmation(number uint64) {
 	reading := machine.state.ReadClock(readSteadyClock(s.term.log))
 	pendingMicros := machine.state.MeasurePendingMicros(reading, s.term.proposer.getOldestUnappliedDate())
 	s.queueUpdate(&wire.SessionUpdate{ConfirmationNumber: number, ConfirmedRevision: revision, Clock: reading, PendingMicros: pendingMicros})
-}
-
-func (s *session) queueUpdate(update *wire.SessionUpdate) {
-	weight := 1
-	for _, depot := range update.Depots {
-		weight += 1 + len(depot.PutRules) + len(depot.ScheduledRules) + len(depot.DeletedRuleIds) + len(depot.Assignment.GetRecords())
-		weight += len(depot.Planning.GetPutItems()) + len(depot.Planning.GetDeletedItems())
-	}
-	for _, wide := range update.WideUpdates {
-		weight += 1 + len(wide.PutRules) + len(wide.DeletedRuleIds)
-	}
-	// A stream that ended for the size of its complete update would start with the same one again.
-	if update.Complete {
-		weight = 1
-	}
-	s.outbox.pushItems(weight, update)
-}
-
-// takeUpdate merges the queued updates, except that a complete one, which is the first
-// of its stream, stays by itself.
-func (s *session) takeUpdate() *wire.SessionUpdate {
-	updates := s.outbox.takeItems()
-	if len(s.leftoverUpdates) > 0 {
-		updates, s.leftoverUpdates = append(s.leftoverUpdates, updates...), nil
-	}
-	if len(updates) == 0 || s.ctx.Err() != nil {
-		return nil
-	}
-	if updates[0].Complete {
-		updates, s.leftoverUpdates = updates[:1], updates[1:]
-	}
-	merged := &wire.SessionUpdate{Complete: updates[0].Complete, RevisionAges: updates[0].RevisionAges, WitnessRequest: updates[0].WitnessRequest}
-	for _, update := range updates {
-		s.sentRevision = max(s.sentRevision, update.Revision)
-		if update.ConfirmationNumber > merged.ConfirmationNumber {
-			merged.ConfirmationNumber, merged.Clock, merged.ConfirmedRevision = update.ConfirmationNumber, update.Clock, update.ConfirmedRevision
-			merged.PendingMicros = update.PendingMicros
-		}
-		merged.Depots = append(merged.Depots, update.Depots...)
-		merged.WideUpdates = append(merged.WideUpdates, update.WideUpdates...)
-	}
-	if merged.Revision = s.sentRevision; !s.largeUpdates.deferLargeUpdates(merged.Depots) {
-		s.cancel(errOutboxOverflow)
-		return nil
-	}
-	return merged
-}
-
-// takeMessage returns the next message of the stream, or nil.
-func (s *session) takeMessage() *wire.SessionUpdate {
-	if len(s.unsentMessages) == 0 {
-		update := s.takeUpdate()
-		if update == nil {
-			return s.largeUpdates.takeMessage()
-		}
-		s.unsentMessages = update.AppendMessages(s.unsentMessages)
-	}
-	next := s.unsentMessages[0]
-	s.unsentMessages = slices.Delete(s.unsentMessages, 0, 1)
-	return next
 }

@@ -210,7 +210,7 @@ type ChargerStatus struct {
 
 // Constraint is what keeps a charger's target from being higher.
 type Constraint struct {
-	Kind    string `json:"kind" enum:"vehicle,charger,charger_rule,circuit,scheduled_cap,worst_case,overload,idle,unresponsive,uncontrolled,draining,min_pause,increase_interval,usage,plan"`
+	Kind    string `json:"kind" enum:"vehicle,charger,charger_rule,circuit,scheduled_cap,incoming_cap,worst_case,overload,idle,unresponsive,uncontrolled,draining,min_pause,increase_interval,usage,plan"`
 	Amps    int32  `json:"amps"`
 	Circuit string `json:"circuit,omitempty"`
 	// RemainingMS is the time until a "min_pause" or an "increase_interval" ends, or until a "scheduled_cap" starts.

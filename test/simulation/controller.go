@@ -68,6 +68,8 @@ type ownedDepot struct {
 	isConfirmed bool
 	// confirmedRevision is the store's as of that confirmation.
 	confirmedRevision uint64
+	// overtakenUntil is when the latest early confirmation was requested, or 0.
+	overtakenUntil unit.Instant
 }
 
 func (w *world) startController(index int) {
@@ -102,6 +104,7 @@ func (c *controller) stop() {
 // handleTick serves all timers. Serving them late is never unsafe, and it makes
 // a schedule cheap.
 func (c *controller) handleTick() {
+	c.releaseUpdates()
 	if c.session != nil && c.readClock().Sub(c.lastProgressAt) > c.streamTimeout {
 		c.logf(c, "abandons its session")
 		c.session = nil
@@ -183,7 +186,7 @@ func (c *controller) handleUpdate(s *session, update *wire.SessionUpdate) {
 		c.timeline.RecordConfirmation(c.confirmationStarts[number-1], unit.Revision(update.ConfirmedRevision))
 		for _, depot := range c.owned {
 			c.oracle.observeLocalPhases(c, depot)
-			depot.isConfirmed, depot.confirmedAt, depot.confirmedRevision = true, c.confirmationTrueStarts[number-1], update.ConfirmedRevision
+			depot.isConfirmed, depot.confirmedAt, depot.confirmedRevision = true, max(depot.confirmedAt, c.confirmationTrueStarts[number-1]), update.ConfirmedRevision
 			depot.needsStep = depot.reconciler.HandleConfirmation(c.readClock(), c.confirmationStarts[number-1], update.Clock, time.Duration(update.PendingMicros)*time.Microsecond) || depot.needsStep
 		}
 	}
@@ -281,7 +284,9 @@ func (c *controller) stepDepots() {
 		}
 		c.needsConfirmation = c.needsConfirmation || output.NeedsConfirmation
 		c.oracle.checkAdmission(c, depot)
-		c.oracle.pollEnforcement(c, depot)
+		if !depot.isOvertaken() {
+			c.oracle.pollEnforcement(c, depot)
+		}
 	}
 	if c.needsConfirmation && c.confirmedCount == len(c.confirmationStarts) {
 		c.requestConfirmation()

@@ -38,7 +38,7 @@ type edit struct {
 }
 
 func listDirectedMutations() []directedMutation {
-	return slices.Concat(directedMutations, clockMutations, evidenceMutations, offlineMutations, gridMeterMutations, leaseOverloadMutations, planMutations, siteMutations)
+	return slices.Concat(directedMutations, clockMutations, evidenceMutations, offlineMutations, gridMeterMutations, leaseOverloadMutations, planMutations, siteMutations, slowSessionMutations)
 }
 
 func listMutations() []mutation {
@@ -129,7 +129,7 @@ func TestMutationsApplyAndCoverEveryRule(t *testing.T) {
 		coveredRules[strings.Fields(m.name)[0]] = true
 		m.writeOverlay(t)
 	}
-	for number := 1; number <= 20; number++ {
+	for number := 1; number <= 21; number++ {
 		require.Contains(t, coveredRules, fmt.Sprintf("S%d", number))
 	}
 	for number := 1; number <= 11; number++ {

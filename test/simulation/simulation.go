@@ -39,6 +39,8 @@ type Options struct {
 	HasSlowMeters bool
 	// HasLeaseOverload gives most fuses max_overload_seconds. No seed draws it either.
 	HasLeaseOverload bool
+	// HasSlowSessions often holds an owner's updates back, while their early updates arrive. No seed draws it either.
+	HasSlowSessions bool
 	// runSequence, unless it is nil, is like Sequence for one that is not in sequences.
 	runSequence func(*world)
 	// hasFollower checks PropertyAgreement. It does not affect the schedule.

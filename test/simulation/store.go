@@ -59,6 +59,7 @@ type session struct {
 	openedAt              unit.Instant
 	toStore, toController pipe
 	proposedAction        wire.ControllerCommand_Action
+	slowSession
 }
 
 func (w *world) startStore() {
@@ -167,7 +168,7 @@ func (s *store) confirm(stream *session, number uint64) {
 }
 
 func (s *store) sendUpdate(stream *session, update *wire.SessionUpdate) {
-	s.sendOrdered(&stream.toController, func() { stream.controller.handleUpdate(stream, update) })
+	s.sendOrdered(&stream.toController, func() { stream.controller.receiveUpdate(stream, update) })
 }
 
 func (s *store) closeSession(index int) {

@@ -6,9 +6,6 @@ import (
 	"strings"
 )
 
-// maxSessionMessageBytes is far below gRPC's limit, and takes 30 ms at 300 Mbit/s.
-const maxSessionMessageBytes = 1 << 20
-
 // MaxStepCeilingCount allows for an owner's ten horizons with and without readings, the end of the readings, and one step that has passed.
 const MaxStepCeilingCount = 22
 
@@ -29,22 +26,6 @@ func (u *DepotUpdate) DecodeRules() {
 	}
 	u.PutRules, u.ScheduledRules = append(decoded.PutRules, u.PutRules...), append(decoded.ScheduledRules, u.ScheduledRules...)
 	u.DeletedRuleIds, u.EncodedRules = append(decoded.DeletedRuleIds, u.DeletedRuleIds...), nil
-}
-
-// AppendMessages appends the update itself, or its fragments if it is large. A complete
-// update grows with the fleet and its rules, so no single message could hold every one.
-func (u *SessionUpdate) AppendMessages(messages []*SessionUpdate) []*SessionUpdate {
-	remainingBytes := u.SizeVT()
-	if remainingBytes <= maxSessionMessageBytes {
-		return append(messages, u)
-	}
-	data := make([]byte, remainingBytes)
-	_, _ = u.MarshalToSizedBufferVT(data) // It fails only for required fields, and there are none.
-	for fragment := range slices.Chunk(data, maxSessionMessageBytes) {
-		remainingBytes -= len(fragment)
-		messages = append(messages, &SessionUpdate{Fragment: fragment, RemainingBytes: uint64(remainingBytes)})
-	}
-	return messages
 }
 
 // SessionAssembler joins the fragments of one stream. Its zero value is ready.

@@ -257,10 +257,10 @@ type SessionUpdate struct {
 	RemainingBytes uint64 `protobuf:"varint,8,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
 	// A message with these has nothing else. It follows the messages with their placeholders.
 	DeferredParts []*DeferredPart `protobuf:"bytes,9,rep,name=deferred_parts,json=deferredParts,proto3" json:"deferred_parts,omitempty"`
-	// A message with this has nothing else, and may come between two fragments. It previews the updates that wait for
+	// A message with this has nothing else, and may come between two fragments. It has excerpts of the updates that wait for
 	// a slow link, which follow in full. Its depots are as a placeholder without deferred_number, and its wide_updates
 	// have only safety caps. A site also gets the latest confirmation, if all those updates are routine (S21).
-	Preview *SessionUpdate `protobuf:"bytes,10,opt,name=preview,proto3" json:"preview,omitempty"`
+	EarlyUpdate *SessionUpdate `protobuf:"bytes,10,opt,name=early_update,json=earlyUpdate,proto3" json:"early_update,omitempty"`
 	// Set with confirmation_number: the store's clock, read after that confirmation's request arrived.
 	Clock         *ClockReading `protobuf:"bytes,110,opt,name=clock,proto3" json:"clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -381,9 +381,9 @@ func (x *SessionUpdate) GetDeferredParts() []*DeferredPart {
 	return nil
 }
 
-func (x *SessionUpdate) GetPreview() *SessionUpdate {
+func (x *SessionUpdate) GetEarlyUpdate() *SessionUpdate {
 	if x != nil {
-		return x.Preview
+		return x.EarlyUpdate
 	}
 	return nil
 }
@@ -1487,7 +1487,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x04site\x18( \x01(\v2\x16.ampgrant.wire.v1.SiteR\x04site\x1aA\n" +
 	"\x13DepotRevisionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xef\x05\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf8\x05\n" +
 	"\rSessionUpdate\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12J\n" +
@@ -1500,9 +1500,9 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\fwide_updates\x18\x06 \x03(\v2 .ampgrant.wire.v1.WideRuleUpdateR\vwideUpdates\x12\x1a\n" +
 	"\bfragment\x18\a \x01(\fR\bfragment\x12'\n" +
 	"\x0fremaining_bytes\x18\b \x01(\x04R\x0eremainingBytes\x12E\n" +
-	"\x0edeferred_parts\x18\t \x03(\v2\x1e.ampgrant.wire.v1.DeferredPartR\rdeferredParts\x129\n" +
-	"\apreview\x18\n" +
-	" \x01(\v2\x1f.ampgrant.wire.v1.SessionUpdateR\apreview\x124\n" +
+	"\x0edeferred_parts\x18\t \x03(\v2\x1e.ampgrant.wire.v1.DeferredPartR\rdeferredParts\x12B\n" +
+	"\fearly_update\x18\n" +
+	" \x01(\v2\x1f.ampgrant.wire.v1.SessionUpdateR\vearlyUpdate\x124\n" +
 	"\x05clock\x18n \x01(\v2\x1e.ampgrant.wire.v1.ClockReadingR\x05clockJ\x04\b\x05\x10\x06J\x04\bF\x10GJ\x04\bP\x10QJ\x04\bQ\x10R\"c\n" +
 	"\fDeferredPart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
@@ -1672,7 +1672,7 @@ var file_ampgrant_wire_v1_session_proto_depIdxs = []int32{
 	15, // 7: ampgrant.wire.v1.SessionUpdate.revision_ages:type_name -> ampgrant.wire.v1.RevisionAge
 	16, // 8: ampgrant.wire.v1.SessionUpdate.wide_updates:type_name -> ampgrant.wire.v1.WideRuleUpdate
 	3,  // 9: ampgrant.wire.v1.SessionUpdate.deferred_parts:type_name -> ampgrant.wire.v1.DeferredPart
-	2,  // 10: ampgrant.wire.v1.SessionUpdate.preview:type_name -> ampgrant.wire.v1.SessionUpdate
+	2,  // 10: ampgrant.wire.v1.SessionUpdate.early_update:type_name -> ampgrant.wire.v1.SessionUpdate
 	17, // 11: ampgrant.wire.v1.SessionUpdate.clock:type_name -> ampgrant.wire.v1.ClockReading
 	5,  // 12: ampgrant.wire.v1.DepotUpdate.assignment:type_name -> ampgrant.wire.v1.Assignment
 	18, // 13: ampgrant.wire.v1.DepotUpdate.put_rules:type_name -> ampgrant.wire.v1.Rule

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"math"
 	"strings"
 	"testing"
 
@@ -15,7 +16,15 @@ func TestALargeSessionUpdateArrivesWholeInBoundedMessages(t *testing.T) {
 			sent.Depots[0].PutRules = append(sent.Depots[0].PutRules, &Rule{Id: strings.Repeat("x", 128)})
 		}
 		var received []*SessionUpdate
-		for _, message := range sent.AppendMessages(nil) {
+		var splitter SessionSplitter
+		var messages []*SessionUpdate
+		if splitter.AddUpdate(sent, math.MaxInt) {
+			messages = append(messages, sent)
+		}
+		for splitter.HasFragments() {
+			messages = append(messages, splitter.TakeFragment(math.MaxInt))
+		}
+		for _, message := range messages {
 			require.Less(t, message.SizeVT(), maxSessionMessageBytes+100)
 			update, err := assembler.AddMessage(message)
 			if update != nil {

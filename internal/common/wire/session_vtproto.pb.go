@@ -95,7 +95,7 @@ func (m *SessionUpdate) CloneVT() *SessionUpdate {
 	r.ConfirmedRevision = m.ConfirmedRevision
 	r.PendingMicros = m.PendingMicros
 	r.RemainingBytes = m.RemainingBytes
-	r.Preview = m.Preview.CloneVT()
+	r.EarlyUpdate = m.EarlyUpdate.CloneVT()
 	r.Clock = m.Clock.CloneVT()
 	if rhs := m.Depots; rhs != nil {
 		tmpContainer := make([]*DepotUpdate, len(rhs))
@@ -639,7 +639,7 @@ func (this *SessionUpdate) EqualVT(that *SessionUpdate) bool {
 			}
 		}
 	}
-	if !this.Preview.EqualVT(that.Preview) {
+	if !this.EarlyUpdate.EqualVT(that.EarlyUpdate) {
 		return false
 	}
 	if this.ConfirmedRevision != that.ConfirmedRevision {
@@ -1494,8 +1494,8 @@ func (m *SessionUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
-	if m.Preview != nil {
-		size, err := m.Preview.MarshalToSizedBufferVT(dAtA[:i])
+	if m.EarlyUpdate != nil {
+		size, err := m.EarlyUpdate.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2733,8 +2733,8 @@ func (m *SessionUpdate) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Preview != nil {
-		l = m.Preview.SizeVT()
+	if m.EarlyUpdate != nil {
+		l = m.EarlyUpdate.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ConfirmedRevision != 0 {
@@ -3966,7 +3966,7 @@ func (m *SessionUpdate) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 10:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Preview", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlyUpdate", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3993,10 +3993,10 @@ func (m *SessionUpdate) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Preview == nil {
-				m.Preview = &SessionUpdate{}
+			if m.EarlyUpdate == nil {
+				m.EarlyUpdate = &SessionUpdate{}
 			}
-			if err := m.Preview.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.EarlyUpdate.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

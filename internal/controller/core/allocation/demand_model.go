@@ -65,7 +65,7 @@ func (m DemandModel) sumLastingFixed(baseLoad layout.Counters) unit.Amps {
 
 // ComputeDemand allocates as if the depot had no budgets.
 func (m DemandModel) ComputeDemand(scratch *allocator.Allocator, budgeted *policy.Policy, budgetIDs []string) *wire.DepotDemand {
-	rules := budgeted.Clone()
+	rules := budgeted.CloneStored()
 	rules.Apply(nil, budgetIDs)
 	undeferred := m.computeDemandUnder(scratch, rules, &rules.Limits)
 	capped := m.Order.CapDeferredVehicles(&rules.Limits, m.Demands)

@@ -305,7 +305,15 @@ func (c *Charger) IsUnderPendingSafetyCap() bool {
 // ExceedsSafetyCap reports whether a cut of the charger is a safety cut.
 func (c *Charger) ExceedsSafetyCap() bool {
 	capAmps := c.authority.policy.Chargers[c.index].SafetyCapAmps
-	return c.account.GetExposure() > capAmps && c.IsEnforceable(capAmps) || c.IsUnderPendingSafetyCap()
+	return c.account.GetExposure() > capAmps && c.IsEnforceable(capAmps) || c.IsUnderPendingSafetyCap() || c.isUnderEarlyRise()
+}
+
+// isUnderEarlyRise reports whether a reading that the ledger still lacks takes a circuit above the charger over a safety cap or its rating (S21).
+func (c *Charger) isUnderEarlyRise() bool {
+	a := c.authority
+	return slices.ContainsFunc(c.config.Counters, func(counter int32) bool {
+		return a.policy.HasEarlyRise(counter) && a.NeedsCuts(counter, a.policy.SafetyCaps[counter])
+	})
 }
 
 // IsEnforceable reports whether the charger's exposure must come within capAmps, a cap of its own. That is false if capAmps

@@ -99,8 +99,8 @@ func (p *Policy) GetCaps(counter int32) (capAmps, safetyCapAmps unit.Amps) {
 	if charger, exists := p.layout.FindCounterCharger(counter); exists {
 		return p.Chargers[charger].CapAmps, p.Chargers[charger].SafetyCapAmps
 	}
-	caps := p.circuits[p.layout.GetCircuit(counter)]
-	return caps.capAmps, caps.safetyCapAmps
+	caps, earlyAmps := p.circuits[p.layout.GetCircuit(counter)], p.early.getCap(counter)
+	return min(caps.capAmps, earlyAmps), min(caps.safetyCapAmps, earlyAmps)
 }
 
 // ListBindingRules returns up to maxCount rules that set a counter's cap, by tier and then by id.

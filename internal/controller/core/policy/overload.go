@@ -26,5 +26,5 @@ func (p *Policy) GetWorstCaseCap(counter int32) unit.Amps {
 		capAmps, _ := p.GetCaps(counter)
 		return capAmps
 	}
-	return p.circuits[p.layout.GetCircuit(counter)].worstCaseCapAmps
+	return min(p.circuits[p.layout.GetCircuit(counter)].worstCaseCapAmps, p.early.getCap(counter))
 }

@@ -51,6 +51,7 @@ type Policy struct {
 	circuits []circuitCaps
 	// changedCounters may have duplicates.
 	changedCounters []int32
+	early           EarlyLimits
 
 	layout    *layout.Layout
 	rulesByID *btree.Map[string, *wire.Rule]
@@ -112,10 +113,10 @@ func (p *Policy) Clone() *Policy {
 	return &clone
 }
 
-// CloneAt is Clone without the rules that end by storeTime. hasEnded decides that for the depot's
+// CloneAt is CloneStored without the rules that end by storeTime. hasEnded decides that for the depot's
 // own rules. The wide rules stay shared, so it costs nothing for their number.
 func (p *Policy) CloneAt(storeTime unit.StoreTime, hasEnded func(*wire.Rule) bool) *Policy {
-	clone := p.Clone()
+	clone := p.CloneStored()
 	clone.setDecisiveRules(p.wide.listDecisiveRules(storeTime))
 	clone.Apply(nil, p.ListOwnRuleIDs(hasEnded))
 	return clone
@@ -224,9 +225,10 @@ func (p *Policy) updateCircuit(circuit int) (changed bool) {
 func (p *Policy) updateCounter(counter int32) {
 	capAmps, safetyCapAmps := p.GetCaps(counter)
 	boundAmps := p.getOverloadBound(counter)
-	p.Caps[counter] = min(SubtractBaseLoad(capAmps, p.BaseLoad[counter]), boundAmps)
-	p.SafetyCaps[counter] = min(SubtractBaseLoad(safetyCapAmps, p.BaseLoad[counter]), boundAmps)
-	p.WorstCaseCaps[counter] = SubtractBaseLoad(p.GetWorstCaseCap(counter), p.WorstBaseLoad[counter])
+	earlyAmps := p.early.BaseLoad.Get(counter)
+	p.Caps[counter] = min(SubtractBaseLoad(capAmps, max(p.BaseLoad[counter], earlyAmps)), boundAmps)
+	p.SafetyCaps[counter] = min(SubtractBaseLoad(safetyCapAmps, max(p.BaseLoad[counter], earlyAmps)), boundAmps)
+	p.WorstCaseCaps[counter] = SubtractBaseLoad(p.GetWorstCaseCap(counter), max(p.WorstBaseLoad[counter], earlyAmps))
 	p.changedCounters = append(p.changedCounters, counter)
 }
 
@@ -242,7 +244,7 @@ func (p *Policy) updateCharger(charger int) (changed bool) {
 	for scopeIndex := range p.iterateChargerScopes(charger) {
 		combined.addWiderScope(&p.index.lowest[scopeIndex])
 	}
-	maxAmps := p.layout.Chargers[charger].MaxAmps
+	maxAmps := min(p.layout.Chargers[charger].MaxAmps, p.early.getCap(p.layout.GetChargerCounter(charger)))
 	result := Charger{
 		CapAmps:       min(maxAmps, combined[chargerCap]),
 		SafetyCapAmps: min(maxAmps, combined[safetyChargerCap]),

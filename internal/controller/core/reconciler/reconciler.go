@@ -102,6 +102,7 @@ type Reconciler struct {
 	energy                          accounting.Collector
 	capWatch                        capWatch
 	site                            siteState
+	early                           earlyState
 	// depot is the result of getDepot, kept here so that no Step allocates one.
 	depot report.Depot
 	layoutState
@@ -161,7 +162,7 @@ type layoutState struct {
 // after the update was received.
 func New(config Config, now unit.Instant, update *wire.DepotUpdate, wide *policy.WideRules) (r *Reconciler) {
 	r = &Reconciler{config: config, depotID: update.DepotId, epoch: unit.Epoch(update.Epoch), startedAt: now, epochRequestedAt: now, probedAt: unit.DistantPast}
-	r.clock, r.meters.staleHoldEnd = storeclock.New(update.Clock), unit.DistantPast
+	r.clock, r.meters.staleHoldEnd, r.early.completeAt = storeclock.New(update.Clock), unit.DistantPast, unit.DistantPast
 	r.history.Interrupt(wire.CapGap_CAUSE_NO_OWNER)
 	r.shared = delivery.Depot{
 		Config: config.Delivery, Clock: r.clock, Revision: unit.Revision(update.Revision), NeedsConfirmation: true, IsCongested: r.isCongested,
@@ -181,7 +182,7 @@ func (r *Reconciler) GetEpoch() unit.Epoch {
 
 // GetConfirmedAt returns an instant by which the reconciler lacks no change that the store had saved (S6).
 func (r *Reconciler) GetConfirmedAt() unit.Instant {
-	return r.clock.GetStoreConfirmedAt()
+	return r.early.completeAt
 }
 
 // GetClaim returns what the gateways must know of the depot. After an edit that
@@ -254,10 +255,14 @@ func (r *Reconciler) applyRules(update *wire.DepotUpdate, wide *policy.WideRules
 // with the store's clock and wire.SessionUpdate.PendingMicros. Every update that preceded it in the stream
 // must have been applied. Step need not follow unless needsStep is true.
 func (r *Reconciler) HandleConfirmation(now, startedAt unit.Instant, reading *wire.ClockReading, pending time.Duration) (needsStep bool) {
-	if r.failure != nil {
+	if r.failure != nil || !r.recordCompleteConfirmation(startedAt, unit.StoreTime(reading.GetUnixMicros()).Add(-pending)) {
 		return false
 	}
 	defer r.recoverFailure()
+	return r.applyConfirmation(now, startedAt, reading, pending)
+}
+
+func (r *Reconciler) applyConfirmation(now, startedAt unit.Instant, reading *wire.ClockReading, pending time.Duration) (needsStep bool) {
 	isFirst, origin := !r.clock.IsKnown(), r.clock.GetOrigin()
 	r.handleClockReading(reading)
 	r.clock.HandleConfirmation(now, startedAt, reading)

@@ -78,6 +78,7 @@ func (r *Reconciler) buildSnapshot(now unit.Instant, summary *wire.DepotSummary)
 			IsFenced:          progress.Authority.IsFenced(),
 			IsBound:           progress.Authority.IsBound(),
 			IsPlanned:         r.isPlanned(index),
+			IsUnderEarlyLimit: r.isUnderEarlyLimit(index, s.Policy),
 			IsSlow:            progress.IsSlow(),
 			LacksSteps:        progress.LacksSteps,
 			KeepsLimit:        progress.Authority.KeepsLimit(),

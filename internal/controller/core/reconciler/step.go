@@ -23,7 +23,7 @@ func (r *Reconciler) Step(now unit.Instant) (output Output) {
 
 // step is a pipeline. Each stage marks the chargers that the later ones must serve.
 //
-//  1. Observe: readings, exposures and the cap history (meters.go, chargers.go, history.go).
+//  1. Observe: readings, early limits, exposures and the cap history (meters.go, early.go, chargers.go, history.go).
 //  2. Demand: what each vehicle asks for (demand.go, vehicles.go, timers.go), and its rank in the charging plan (charging.go).
 //  3. Allocate: the targets for now and for each horizon (targets.go, schedule.go), and the fallbacks (offline.go).
 //  4. Authorize: the limit nearest to each target that package authority allows (grants.go).
@@ -36,6 +36,7 @@ func (r *Reconciler) step(now unit.Instant) (output Output) {
 	r.advanceSite(now)
 	r.watchPassedStarts()
 	hasNewHorizons := r.advanceReadings(now)
+	r.updateEarlyLimits()
 	output.ExpiryCount = r.observeExposures(now)
 	hasRisen := r.authority.HasRaisedCounters()
 	r.updateHistory(now)

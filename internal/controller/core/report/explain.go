@@ -67,6 +67,8 @@ func (e *explainer) findConstraint(index int) *wire.Constraint {
 		return &wire.Constraint{Kind: demandLimit.Kind, Amps: int32(demandLimit.Amps), RemainingMs: demandLimit.Remaining.Milliseconds()}
 	case demand.MaxAmps == 0:
 		return &wire.Constraint{Kind: "idle", Amps: int32(config.FallbackAmps), RuleId: e.findStoppingRule(index)}
+	case e.Chargers[index].IsUnderEarlyLimit && targetAmps < upperAmps:
+		return &wire.Constraint{Kind: "incoming_cap", Amps: int32(targetAmps)}
 	case e.Chargers[index].SteppedTargetAmps < targetAmps:
 		return e.explainStep(index)
 	case targetAmps < upperAmps && upperAmps >= demand.GetLowerAmps(config.MinAmps):

@@ -227,5 +227,5 @@ func (v *View) getBaseLoadSource(circuit int, amps unit.Amps) string {
 
 // Clone returns a copy that later changes of the depot do not affect.
 func (v *View) Clone() View {
-	return View{v.Layout, v.Policy.Clone(), v.Ledger.Clone(), v.Readings.Clone(), v.OutlastingLoads, v.StaleRises}
+	return View{v.Layout, v.Policy.CloneStored(), v.Ledger.Clone(), v.Readings.Clone(), v.OutlastingLoads, v.StaleRises}
 }

@@ -77,6 +77,8 @@ type Charger struct {
 	BlockerReason           string
 
 	IsBound, IsPlanned bool
+	// IsUnderEarlyLimit is set while a cap or a reading that Policy lacks lowers a limit above the charger (S21).
+	IsUnderEarlyLimit bool
 
 	IsConnected, IsResponsive, IsRefusing, IsFenced, IsSlow, LacksSteps, KeepsLimit, IsWaitingForStore bool
 }

@@ -1,0 +1,136 @@
+package wire
+
+import (
+	"bytes"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
+)
+
+// An early update is the part of an update that must not wait for bulk data (S21). It is an
+// excerpt: the update itself still follows in its order. See journal/early-updates.md.
+
+// putRulesField is the number of DepotUpdate.put_rules.
+const putRulesField = 7
+
+// BuildEarlyUpdate returns the update's header with its readings, its committed write and its lowest safety caps.
+func (u *DepotUpdate) BuildEarlyUpdate() *DepotUpdate {
+	return &DepotUpdate{
+		DepotId: u.DepotId, Epoch: u.Epoch, Revision: u.Revision, Readings: u.Readings, CommittedWriteNumber: u.CommittedWriteNumber,
+		PutRules: selectLowestCaps(slices.Concat(decodeSafetyPuts(u.EncodedRules), u.PutRules)),
+	}
+}
+
+// MayCauseCut reports whether the result of BuildEarlyUpdate has a cap or a reading.
+func (u *DepotUpdate) MayCauseCut() bool {
+	return len(u.PutRules)+len(u.Readings) > 0
+}
+
+// BuildEarlyUpdate returns the update with only its safety caps, or nil if it has none.
+func (u *WideRuleUpdate) BuildEarlyUpdate() *WideRuleUpdate {
+	var caps []*Rule
+	for _, rule := range u.PutRules {
+		if rule.isSafetyCap() {
+			scheduled := rule.copyCaps()
+			scheduled.StartUnixMicros, scheduled.EndUnixMicros, scheduled.Daily = rule.StartUnixMicros, rule.EndUnixMicros, rule.Daily
+			caps = append(caps, scheduled)
+		}
+	}
+	if caps == nil {
+		return nil
+	}
+	return &WideRuleUpdate{Revision: u.Revision, PutRules: caps, UtcOffsetSeconds: u.UtcOffsetSeconds, Clock: u.Clock, LeadMicros: u.LeadMicros, LagMicros: u.LagMicros}
+}
+
+func (r *Rule) getCapFields() [4]*int32 {
+	return [...]*int32{r.MaxAmps, r.MaxPercent, r.MaxWatts, r.ChargerMaxAmps}
+}
+
+func (r *Rule) isSafetyCap() bool {
+	return r.IsSafety() && r.getCapFields() != [4]*int32{}
+}
+
+func (r *Rule) copyCaps() *Rule {
+	return &Rule{Id: r.Id, Tier: r.Tier, Scope: r.Scope, MaxAmps: r.MaxAmps, MaxPercent: r.MaxPercent, MaxWatts: r.MaxWatts, ChargerMaxAmps: r.ChargerMaxAmps}
+}
+
+// selectLowestCaps keeps the safety rules that set the lowest value of any field in their scope, so its result is linear in the depot's size.
+func selectLowestCaps(list []*Rule) (selected []*Rule) {
+	type capKey struct {
+		circuitID, chargerID string
+		fieldIndex           int
+	}
+	if list = slices.DeleteFunc(list, func(rule *Rule) bool { return !rule.isSafetyCap() }); len(list) == 0 {
+		return nil
+	}
+	lowest := map[capKey]*Rule{}
+	for _, rule := range list {
+		for index, value := range rule.getCapFields() {
+			key := capKey{rule.Scope.GetCircuit(), rule.Scope.GetCharger(), index}
+			if value != nil && (lowest[key] == nil || *value < *lowest[key].getCapFields()[index]) {
+				lowest[key] = rule
+			}
+		}
+	}
+	for _, rule := range list {
+		for index := range rule.getCapFields() {
+			if lowest[capKey{rule.Scope.GetCircuit(), rule.Scope.GetCharger(), index}] == rule {
+				selected = append(selected, rule.copyCaps())
+				break
+			}
+		}
+	}
+	return selected
+}
+
+// decodeSafetyPuts takes DepotUpdate.EncodedRules, and decodes only the put rules that contain the name of the safety tier.
+func decodeSafetyPuts(encoded []byte) (decoded []*Rule) {
+	tier := []byte(rules.TierSafety)
+	if !bytes.Contains(encoded, tier) {
+		return nil
+	}
+	for len(encoded) > 0 {
+		number, _, tagBytes := protowire.ConsumeTag(encoded)
+		content, contentBytes := protowire.ConsumeBytes(encoded[max(tagBytes, 0):])
+		if tagBytes < 0 || contentBytes < 0 {
+			break // DecodeRules reports it.
+		}
+		if encoded = encoded[tagBytes+contentBytes:]; number != putRulesField || !bytes.Contains(content, tier) {
+			continue
+		}
+		if rule := new(Rule); rule.UnmarshalVT(content) == nil {
+			decoded = append(decoded, rule)
+		}
+	}
+	return decoded
+}
+
+// MayBeOvertaken reports whether the update is routine, so that later readings, committed writes and confirmations may precede it (S21).
+// To its owner it then looks like a write that is slow to commit. That excludes an edit, a start or end by the store's clock, and a total.
+func (u *DepotUpdate) MayBeOvertaken() bool {
+	if u.DeferredNumber != 0 {
+		return u.IsRoutine
+	}
+	return !u.Revoked && u.Assignment == nil && !u.ReplaceRules && u.Clock == nil && len(u.EncodedRules) == 0 &&
+		!concernsTotal(u.PutRules, u.DeletedRuleIds) && !concernsTotal(u.ScheduledRules, nil)
+}
+
+// MayBeOvertaken is as for a DepotUpdate. A rule that starts or pauses is put again with its earlier version.
+func (u *WideRuleUpdate) MayBeOvertaken() bool {
+	isPutAgain := func(rule *Rule) bool { return rule.Version != u.Revision }
+	return !u.ReplaceRules && !slices.ContainsFunc(u.PutRules, isPutAgain) && !concernsTotal(u.PutRules, u.DeletedRuleIds)
+}
+
+// MayBeOvertaken reports whether all parts of the update may be.
+func (u *SessionUpdate) MayBeOvertaken() bool {
+	return !u.Complete &&
+		!slices.ContainsFunc(u.Depots, func(depot *DepotUpdate) bool { return !depot.MayBeOvertaken() }) &&
+		!slices.ContainsFunc(u.WideUpdates, func(wide *WideRuleUpdate) bool { return !wide.MayBeOvertaken() })
+}
+
+func concernsTotal(put []*Rule, deletedIDs []string) bool {
+	return slices.ContainsFunc(put, func(rule *Rule) bool { return rule.IsTotal() || rule.IsBudget() }) ||
+		slices.ContainsFunc(deletedIDs, func(id string) bool { _, isBudget := ParseBudgetID(id); return isBudget })
+}

@@ -1,0 +1,49 @@
+package wire
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAnEarlyUpdateHasTheLowestSafetyCapsOfEachScope(t *testing.T) {
+	newCap := func(id, tier, chargerID string, amps int32) *Rule {
+		return &Rule{Id: id, Tier: tier, Scope: &Scope{Depot: "north", Charger: chargerID}, MaxAmps: &amps, Reason: "safety"}
+	}
+	percent := &Rule{Id: "percent", Tier: "safety", Scope: &Scope{Depot: "north"}, MaxPercent: new(int32(90))}
+	encoded, err := (&DepotUpdate{
+		PutRules:       []*Rule{newCap("started", "safety", "a", 5), newCap("operator", "operator", "a", 1)},
+		ScheduledRules: []*Rule{newCap("scheduled", "safety", "a", 0)}, DeletedRuleIds: []string{"safety"},
+	}).MarshalVT()
+	require.NoError(t, err)
+	update := &DepotUpdate{EncodedRules: encoded, PutRules: []*Rule{
+		newCap("higher", "safety", "a", 6), newCap("depot", "safety", "", 50), percent, {Id: "priority", Tier: "safety", Scope: &Scope{Charger: "b"}},
+	}}
+	before := update.CloneVT()
+
+	var ids []string
+	for _, rule := range update.BuildEarlyUpdate().PutRules {
+		require.Empty(t, rule.Reason)
+		ids = append(ids, rule.Id)
+	}
+	require.Equal(t, []string{"started", "depot", "percent"}, ids)
+	require.True(t, before.EqualVT(update))
+}
+
+func TestOnlySavedRulesAndPlanningItemsMayBeOvertaken(t *testing.T) {
+	routine := &DepotUpdate{PutRules: []*Rule{{Id: "a"}}, ScheduledRules: []*Rule{{Id: "b"}}, DeletedRuleIds: []string{"c"}, Planning: &PlanningUpdate{}}
+	saved := &WideRuleUpdate{Revision: 2, PutRules: []*Rule{{Version: 2}}}
+	require.True(t, (&SessionUpdate{Depots: []*DepotUpdate{routine, {DeferredNumber: 1, IsRoutine: true}}, WideUpdates: []*WideRuleUpdate{saved}}).MayBeOvertaken())
+	for name, update := range map[string]*SessionUpdate{
+		"complete":         {Complete: true},
+		"revocation":       {Depots: []*DepotUpdate{{Revoked: true}}},
+		"edit":             {Depots: []*DepotUpdate{{Assignment: &Assignment{}}}},
+		"start":            {Depots: []*DepotUpdate{{Clock: &ClockReading{}}}},
+		"budget":           {Depots: []*DepotUpdate{{PutRules: []*Rule{{Id: GetBudgetID("total")}}}}},
+		"scheduled budget": {Depots: []*DepotUpdate{{ScheduledRules: []*Rule{{Id: GetBudgetID("total")}}}}},
+		"placeholder":      {Depots: []*DepotUpdate{{DeferredNumber: 1}}},
+		"wide start":       {WideUpdates: []*WideRuleUpdate{{Revision: 3, PutRules: []*Rule{{Version: 2}}}}},
+	} {
+		require.False(t, update.MayBeOvertaken(), name)
+	}
+}

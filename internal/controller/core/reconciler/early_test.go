@@ -1,0 +1,80 @@
+package reconciler_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
+)
+
+// holdUpdates runs write, of whose update the owner gets only the early one.
+func (f *fixture) holdUpdates(write *wire.Write) *wire.SessionUpdate {
+	owner := f.owner
+	f.owner, f.dropsConfirmations, write.TokenId = nil, true, "admin"
+	f.savedAt["main"] = f.now
+	prepared, refusal := state.PrepareWrite(write)
+	require.Nil(f.t, refusal)
+	update := f.commit(&wire.Entry{Writes: []*wire.ClientWrite{prepared}}).GetSessionUpdate(f.ownerID)
+	f.owner = owner
+	early := update.Depots[0].BuildEarlyUpdate()
+	f.owner.HandleEarlyUpdate(f.now, early, f.timeline.DateReadings(early.Readings))
+	return update
+}
+
+func (f *fixture) holdReading(amps int32) {
+	f.meterAmps["main"] = []int32{amps, amps, amps}
+	f.holdUpdates(&wire.Write{Change: &wire.Write_Reading{Reading: &wire.Reading{DepotId: "north", CircuitId: "main", Amps: f.meterAmps["main"]}}})
+}
+
+func (f *fixture) requireSafetyCut(amps int32) {
+	f.t.Helper()
+	f.run(stepDuration)
+	f.requireLimits(amps)
+	require.True(f.t, slices.ContainsFunc(f.deliveries, func(sent delivery.Delivery) bool {
+		return sent.Lane == wire.Lane_LANE_SAFETY && sent.Frame.Grant.GetLimitAmps() == amps
+	}))
+	require.Equal(f.t, "incoming_cap", f.getReport("a").Constraint.Kind)
+}
+
+func TestAnEarlyCapCutsUnderTheEarlierVersionAndEndsWithItsUpdate(t *testing.T) {
+	f := newMeteredFixture(t)
+	version := f.getReport("a").RuleVersion
+	rule := &wire.Rule{Id: "cap", Tier: "safety", Scope: &wire.Scope{Charger: "a"}, MaxAmps: new(int32(8))}
+	update := f.holdUpdates(&wire.Write{Change: &wire.Write_Rules{Rules: &wire.RuleBatch{Operations: []*wire.RuleOperation{{Id: rule.Id, Rule: rule}}}}})
+	f.requireSafetyCut(8)
+	require.Equal(t, version, f.getLatestGrant("a").RuleVersion)
+	require.False(t, f.owner.Snapshot(f.now).GetEnforcement(update.Depots[0].PutRules[0]).Applied)
+
+	f.handleSessionUpdate(update)
+	f.dropsConfirmations = false
+	f.deleteRule("cap")
+	f.run(time.Second)
+	f.requireLimits(22)
+}
+
+func TestAnEarlyReadingCutsAtOnceAndFreesCurrentOnlyWithAConfirmation(t *testing.T) {
+	f := newMeteredFixture(t)
+	f.holdReading(5)
+	f.requireSafetyCut(19)
+
+	for range 4 {
+		f.holdReading(0)
+		f.run(time.Second / 2)
+	}
+	f.requireLimits(22)
+	confirmedAt := f.owner.GetConfirmedAt()
+	for range 80 {
+		f.holdReading(0)
+		f.timeline.RecordConfirmation(f.now, unit.Revision(f.state.GetRevision()))
+		require.True(t, f.owner.HandleEarlyConfirmation(f.now, f.now, f.takeClockReading(), f.state.GetRevision()))
+		f.run(time.Second / 2)
+	}
+	f.requireLimits(24)
+	require.Equal(t, confirmedAt, f.owner.GetConfirmedAt())
+}
