@@ -17,7 +17,7 @@ const (
 	ReadinessUnknown ReadinessState = "unknown"
 	// ReadinessOnTrack means that it is forecast to have its energy in time.
 	ReadinessOnTrack ReadinessState = "on_track"
-	// ReadinessReady means that it has its energy, or has stopped drawing.
+	// ReadinessReady means that it has its energy, or has stopped because it is full.
 	ReadinessReady ReadinessState = "ready"
 )
 

@@ -26,15 +26,15 @@ const (
 	adminTokenID  = "admin"
 )
 
-var ownerID = state.ControllerID{Name: "owner", Incarnation: 1}
-
 // cluster runs the store's state machine, one depot's reconciler with its planner, and the reference
-// chargers on a simulated clock. It loses no message.
+// chargers on a simulated clock. It loses only the messages of what is cut off.
 type cluster struct {
 	startTime time.Time
 	now       unit.Instant
 	store     *state.State
 	owner     *reconciler.Reconciler
+	ownerID   state.ControllerID
+	depot     *wire.Depot
 	wide      *policy.WideRules
 	timeline  meter.Timeline
 	planner   roster.Planner
@@ -50,6 +50,8 @@ type device struct {
 	*charger.Charger
 	handle reconciler.Handle
 	route  delivery.Route
+	// isCutOff drops the messages in both directions.
+	isCutOff bool
 	// deadline is when Advance is due.
 	deadline int64
 	// measuredAmps, unless it is nil, goes with the next Status.
@@ -60,31 +62,48 @@ type device struct {
 }
 
 func newCluster(startTime time.Time, depot *wire.Depot) (*cluster, error) {
-	c := &cluster{startTime: startTime, store: state.New([]*wire.Token{{Id: adminTokenID, Role: token.RoleAdmin}}), byID: map[string]*device{}}
-	register := &wire.ControllerCommand{Action: wire.ControllerCommand_ACTION_REGISTER, Name: ownerID.Name, Incarnation: ownerID.Incarnation}
-	if c.hasSite = depot.HasSite; c.hasSite {
-		register.Site = &wire.Site{DepotId: depot.Id, LockId: []byte(ownerID.Name)}
+	c := &cluster{
+		startTime: startTime, store: state.New([]*wire.Token{{Id: adminTokenID, Role: token.RoleAdmin}}), byID: map[string]*device{},
+		ownerID: state.ControllerID{Name: "owner"}, depot: depot, hasSite: depot.HasSite,
 	}
 	if err := c.saveWrite(&wire.Write{Change: &wire.Write_Topology{Topology: &wire.TopologyChange{PutDepots: []*wire.Depot{depot}}}}); err != nil {
 		return nil, err
 	}
+	for _, config := range depot.Chargers {
+		d := &device{Charger: charger.Boot(charger.Persistent{})}
+		c.devices, c.byID[config.Id] = append(c.devices, d), d
+	}
+	return c, c.startOwner()
+}
+
+// startOwner replaces any earlier owner with one that has only the stored state, and connects the chargers to it.
+func (c *cluster) startOwner() error {
+	c.owner, c.wide, c.timeline = nil, nil, meter.Timeline{}
+	c.ownerID.Incarnation++
+	register := &wire.ControllerCommand{Action: wire.ControllerCommand_ACTION_REGISTER, Name: c.ownerID.Name, Incarnation: c.ownerID.Incarnation}
+	if c.hasSite {
+		register.Site = &wire.Site{DepotId: c.depot.Id, LockId: []byte(c.ownerID.Name)}
+	}
 	if _, err := c.commitEntry(&wire.Entry{ControllerCommands: []*wire.ControllerCommand{register}}); err != nil {
-		return nil, err
+		return err
 	}
 	if c.owner == nil {
-		return nil, errors.New("the store has assigned the depot to no controller")
+		return errors.New("the store has assigned the depot to no controller")
 	}
-	for index, config := range depot.Chargers {
-		d := &device{Charger: charger.Boot(charger.Persistent{}), route: delivery.Route{ConnectionID: uint64(index + 1)}}
+	for index, config := range c.depot.Chargers {
+		d := c.devices[index]
+		if d.isCutOff {
+			continue
+		}
 		var err error
 		if d.handle, err = c.owner.Attach(config.Id, []byte(config.Id)); err != nil {
-			return nil, fmt.Errorf("charger %q: %w", config.Id, err)
+			return fmt.Errorf("charger %q: %w", config.Id, err)
 		}
-		c.devices, c.byID[config.Id] = append(c.devices, d), d
+		d.route.ConnectionID = uint64(index + 1)
 		c.owner.HandleHello(d.handle, charger.NewHello(config.Id, false).Capabilities)
 		c.performActions(d, d.HandleConnect(c.readChargerClock()))
 	}
-	return c, nil
+	return nil
 }
 
 // readChargerClock starts at 1, since 0 means an unknown time in a Status.
@@ -122,7 +141,7 @@ func (c *cluster) commitEntry(entry *wire.Entry) (*state.Effects, error) {
 	if err != nil {
 		return nil, err
 	}
-	if update := effects.GetSessionUpdate(ownerID); update != nil {
+	if update := effects.GetSessionUpdate(c.ownerID); update != nil {
 		c.wide = c.wide.ApplySession(update, func(change *wire.DepotUpdate, wide *policy.WideRules) {
 			if c.owner == nil {
 				c.owner = reconciler.New(reconciler.DefaultConfig, c.now, change, wide)
@@ -154,16 +173,18 @@ func (c *cluster) performActions(d *device, actions charger.Actions) {
 	if actions.Persist != nil {
 		d.recordFallback(actions.Persist.FallbackAmps)
 	}
-	if d.deadline = actions.Deadline; actions.Status != nil && c.reachesChargers() {
+	if d.deadline = actions.Deadline; actions.Status != nil && c.reachesChargers() && !d.isCutOff {
 		actions.Status.MeasuredAmps, d.measuredAmps = d.measuredAmps, nil
 		c.owner.HandleStatus(c.now, d.handle, d.route, actions.Status)
 	}
 }
 
 func (c *cluster) deliverFrame(d *device, frame *chargerpb.Downlink) {
-	if frame.Grant != nil {
+	switch {
+	case d.isCutOff:
+	case frame.Grant != nil:
 		c.performActions(d, d.HandleGrant(c.readChargerClock(), frame.Grant))
-	} else {
+	default:
 		c.performActions(d, d.HandleFence(c.readChargerClock(), frame.Fence))
 	}
 }

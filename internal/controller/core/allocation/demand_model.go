@@ -24,6 +24,8 @@ type DemandModel struct {
 	IsFast          []bool
 	Targets, Bounds []unit.Amps
 	IsFrozen        bool
+	// OrderedShares is that of the depot's Planner.
+	OrderedShares []unit.Amps
 	// Order is nil unless the other depots may have the current that it defers.
 	Order *Order
 }
@@ -120,7 +122,8 @@ func (m DemandModel) computeDemandUnder(scratch *allocator.Allocator, limits *po
 		FixedAmps:        new(int32(m.sumLastingFixed(limits.WorstBaseLoad))),
 	}
 	// A vehicle without a share stops if the meter does, so a total that has room must not wait for a neighbour to settle.
-	if p.isShareMissing(m.Loads) {
+	// One that the plan pauses waits for no neighbour. A budget for it would end as soon as it had started, again and again.
+	if p.isShareMissing(m.Loads, m.OrderedShares) {
 		demand.LaggingMinimumAmps = sumBesideFixed(func(index int, targetAmps unit.Amps) unit.Amps {
 			amps := min(minimums[index], targetAmps)
 			if m.Loads[index].Condition == Lagging {

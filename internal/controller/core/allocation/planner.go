@@ -64,6 +64,9 @@ type Planner struct {
 	// WorstCaseTargets is empty unless readings leave the chargers more than they would have without.
 	WorstCaseTargets []unit.Amps
 
+	// OrderedShares is empty unless there is an Order, and is WorstCaseTargets before any is lowered for a slow neighbour.
+	OrderedShares []unit.Amps
+
 	fixed, scratch []unit.Amps
 	worstCaseLoads []Load
 }
@@ -99,6 +102,9 @@ func (p *Planner) Allocate(limits *policy.Limits, loads []Load) *policy.Limits {
 				limits.LowerChargerCap(index, p.WorstCaseTargets[index])
 			}
 		}
+	}
+	if p.OrderedShares = p.OrderedShares[:0]; p.Order != nil {
+		p.OrderedShares = append(p.OrderedShares, p.WorstCaseTargets...)
 	}
 	p.allocateBesideSilent(p.keepSlowShares(limits), loads, p.Targets, func(l *Load) unit.Amps { return l.FixedAmps })
 	return limits
@@ -220,7 +226,7 @@ func (p *Planner) LowerForForeignChargers(limits *policy.Limits, loads []Load) (
 // LowerPromptShares is LowerPromptChargers for the time after the readings. Without it, a vehicle whose
 // worst-case share a slow charger still holds would stop with a meter, although the others could spare that share.
 func (p *Planner) LowerPromptShares(limits *policy.Limits, loads []Load) (dependsOnExposure bool) {
-	if !p.isShareMissing(loads) {
+	if !p.isShareMissing(loads, nil) {
 		return false
 	}
 	p.worstCaseLoads = p.worstCaseLoads[:0]
@@ -234,9 +240,11 @@ func (p *Planner) LowerPromptShares(limits *policy.Limits, loads []Load) (depend
 }
 
 // isShareMissing reports whether a vehicle has a worst-case target, but not yet a share that it could charge with.
-func (p *Planner) isShareMissing(loads []Load) bool {
+// Unless orderedShares is empty, it leaves out those that have none in it.
+func (p *Planner) isShareMissing(loads []Load, orderedShares []unit.Amps) bool {
 	return layout.ContainsIndex(len(p.WorstCaseTargets), func(index int) bool {
-		return p.demands[index].MaxAmps > 0 && p.WorstCaseTargets[index] > 0 && loads[index].WorstCaseAmps < p.GetLowerAmps(index)
+		isPaused := len(orderedShares) > 0 && orderedShares[index] == 0
+		return !isPaused && p.demands[index].MaxAmps > 0 && p.WorstCaseTargets[index] > 0 && loads[index].WorstCaseAmps < p.GetLowerAmps(index)
 	})
 }
 

@@ -97,21 +97,28 @@ func (c *Charger) updateHorizonSums() {
 
 // getFreeAmps returns what the other chargers' ceilings leave of the horizon's caps.
 func (c *Charger) getFreeAmps(h *horizon) unit.Amps {
-	a, amps := c.authority, unit.Unlimited
-	baseLoad, ownAmps := a.policy.BaseLoad, h.sums[a.layout.GetChargerCounter(c.index)]
+	amps := unit.Unlimited
+	for _, counter := range c.config.AllCounters {
+		amps = min(amps, c.getFreeAmpsOn(h, counter))
+	}
+	return amps
+}
+
+// getFreeAmpsOn is getFreeAmps for one of the charger's counters.
+func (c *Charger) getFreeAmpsOn(h *horizon, counter int32) unit.Amps {
+	a := c.authority
+	baseLoad, ownCounter := a.policy.BaseLoad, a.layout.GetChargerCounter(c.index)
 	if h.From.IsAfterReadings {
 		baseLoad = a.policy.WorstBaseLoad
 	}
-	for _, counter := range c.config.AllCounters {
-		capAmps := a.policy.GetWorstCaseCap(counter)
-		if h.Caps != nil {
-			capAmps = h.Caps[counter]
-		}
-		amps = min(amps, policy.SubtractBaseLoad(capAmps, baseLoad.Get(counter))-(h.sums[counter]-ownAmps))
-		// If one of two meters fails, a share must also fit beside the limits that go on under the other's reading.
-		if sums := a.readings.staleSums; sums != nil && h.From == ledger.ReadingsEnd && int(counter) < len(a.policy.Caps) {
-			amps = min(amps, a.policy.Caps[counter]-(sums[counter]-sums[a.layout.GetChargerCounter(c.index)]))
-		}
+	capAmps := a.policy.GetWorstCaseCap(counter)
+	if h.Caps != nil {
+		capAmps = h.Caps[counter]
+	}
+	amps := policy.SubtractBaseLoad(capAmps, baseLoad.Get(counter)) - (h.sums[counter] - h.sums[ownCounter])
+	// If one of two meters fails, a share must also fit beside the limits that go on under the other's reading.
+	if sums := a.readings.staleSums; sums != nil && h.From == ledger.ReadingsEnd && int(counter) < len(a.policy.Caps) {
+		amps = min(amps, a.policy.Caps[counter]-(sums[counter]-sums[ownCounter]))
 	}
 	return amps
 }
@@ -161,6 +168,7 @@ func (c *Charger) findHorizon(at ledger.Breakpoint) *horizon {
 // addStepCeilings completes the ceiling of the charger's next record.
 func (c *Charger) addStepCeilings(now unit.Instant, ceiling *ledger.Profile) {
 	a, written := c.authority, &c.written.ceiling
+	c.updateAwaitingMinimum()
 	var buffer [2 * wire.MaxStepCeilingCount]ledger.Step
 	candidates := append(buffer[:0], written.Steps...)
 	for _, h := range a.horizons {
@@ -185,6 +193,9 @@ func (c *Charger) addStepCeilings(now unit.Instant, ceiling *ledger.Profile) {
 		switch {
 		case h != nil && (step.From != ledger.ReadingsEnd || c.canStoreShare()):
 			allowedAmps := c.getAllowedAmps(h, step.From)
+			if keptAmps := written.GetAmpsAt(step.From, unit.DistantPast); min(allowedAmps, h.Targets[c.index]) > keptAmps && len(a.writer.awaitingMinimum) > 0 {
+				allowedAmps = max(min(allowedAmps, c.getTurnAmps(h)), keptAmps)
+			}
 			if amps = max(amps, min(h.Targets[c.index], allowedAmps)); allowedAmps < h.Targets[c.index] {
 				a.writer.awaitingHeadroom.Add(c.index)
 			}

@@ -29,6 +29,8 @@ type writer struct {
 	flushAt          unit.Instant
 	// awaitingHeadroom lists the chargers with a step ceiling below their target.
 	awaitingHeadroom layout.ChargerList
+	// awaitingMinimum lists those whose vehicles could not charge under such a ceiling, the longest-waiting first.
+	awaitingMinimum []int
 
 	// The store has a ceiling for the sum on each circuit and phase, which tells a successor what caps
 	// hold. writtenSums is as last sent, and never modified. No grant raises a sum above usableSums (S7).

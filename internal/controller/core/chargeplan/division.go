@@ -2,6 +2,7 @@ package chargeplan
 
 import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
@@ -15,6 +16,9 @@ type division struct {
 	defers     bool
 	headroom   headroom
 	budgetAmps int64
+	// heldHeadroom is what the caps leave the uncontrolled jobs, whose chargers may have steps for them.
+	heldHeadroom headroom
+	usableLimits policy.Limits
 	// hasSteadyTurn is set from outageSteady on. standbyJobs is nil below outageStandby.
 	hasSteadyTurn   bool
 	standbyJobs     []*job
@@ -37,12 +41,42 @@ func (p *Planner) newDivision(isOrderOnly bool) *division {
 	return d
 }
 
+// setUsableLimits sets usable to the step's limits less each remainder that is too small for a waiting job's minimum beside the others' full currents.
+func (d *division) setUsableLimits(usable *policy.Limits, current *step, states []*progress) {
+	d.divideStep(current, states, func(s *progress) unit.Amps {
+		return roundUpToAmps(s.profile.getRate(s.expectedCharge - s.deliveredCharge))
+	})
+	usable.Caps, usable.Chargers = append(usable.Caps[:0], current.limits.Caps...), current.limits.Chargers
+	for index := range d.claims {
+		for _, counter := range d.claims[index].counters {
+			if unusedAmps := d.headroom[counter]; d.claims[index].amps == 0 && unusedAmps > 0 && unusedAmps < d.claims[index].minAmps {
+				usable.Caps[counter] = current.limits.Caps[counter] - unusedAmps
+			}
+		}
+	}
+}
+
+// divideMeans gives each job its mean current in a step, so that one that finishes or leaves frees the rest.
+func (d *division) divideMeans(current *step, states []*progress) {
+	usable := *current
+	d.setUsableLimits(&d.usableLimits, current, states)
+	usable.limits = &d.usableLimits
+	d.divideStep(&usable, states, func(s *progress) unit.Amps {
+		return roundUpToAmps(divideRoundingUp(s.getStepCharge(current), current.getMinutes()))
+	})
+}
+
 // divideStep serves the protected currents, then the jobs that cannot be deferred, and then the others, each in the order of states.
 func (d *division) divideStep(current *step, states []*progress, getMaxAmps func(*progress) unit.Amps) {
 	d.headroom, d.budgetAmps = append(d.headroom[:0], current.limits.Caps...), current.budgetAmps
 	d.claims, d.isDeferred = d.claims[:0], d.isDeferred[:0]
+	d.heldHeadroom = append(d.heldHeadroom[:0], current.totalLimits.Caps...)
 	for index, state := range states {
-		maxAmps := min(getMaxAmps(state), state.result.usableAmps)
+		maxAmps := min(getMaxAmps(state), state.drawAmps)
+		if counters := d.layout.Chargers[state.session.Charger].Counters; state.session.IsUncontrolled {
+			maxAmps = max(min(maxAmps, d.heldHeadroom.getAmps(counters)), 0)
+			d.heldHeadroom.takeAmps(counters, maxAmps)
+		}
 		d.claims = append(d.claims, claim{
 			counters: state.charger.Counters, minAmps: min(state.minAmps, maxAmps),
 			maxAmps: min(maxAmps, current.limits.Chargers[state.session.Charger].CapAmps),
@@ -87,7 +121,7 @@ func (d *division) raiseClaim(index int, state *progress, amps unit.Amps) {
 
 // canWait reports whether the objective may hold the job back in a step.
 func (s *progress) canWait(current *step) bool {
-	return s.isFlexible && s.priority <= 0 && s.departureMinute-current.startMinute-s.getHighMinutes() > urgentLaxityMinutes
+	return s.isFlexible && !s.session.MustNotWait && s.priority <= 0 && s.departureMinute-current.startMinute-s.getHighMinutes() > urgentLaxityMinutes
 }
 
 // findLimitingCircuit returns the id of the outermost circuit that keeps a claim below its maximum, or "".

@@ -33,17 +33,14 @@ func (p *Planner) simulateSteps(isOrderOnly bool) []*progress {
 	for stepIndex := range p.steps {
 		current := &p.steps[stepIndex]
 		if stepIndex == 0 || current.limits != p.steps[stepIndex-1].limits {
-			capacityWatts = p.computeCapacityWatts(current.limits)
+			capacityWatts = p.computeCapacityWatts(current.totalLimits)
 		}
 		for len(pending) > 0 && pending[0].arrivalMinute < current.endMinute {
 			active, pending = append(active, pending[0]), pending[1:]
 		}
 		active = slices.DeleteFunc(active, func(s *progress) bool { return s.result.Finish != 0 || s.departureMinute <= current.startMinute })
 		sortByUrgency(active, current.startMinute)
-		// A job claims its mean current in the step, so that one that finishes or leaves frees the rest.
-		division.divideStep(current, active, func(s *progress) unit.Amps {
-			return roundUpToAmps(divideRoundingUp(s.getStepCharge(current), current.getMinutes()))
-		})
+		division.divideMeans(current, active)
 		wattMinutes := int64(0)
 		for index, state := range active {
 			wattMinutes += p.advanceJob(state, current, division.claims[index].amps) * state.wattsPerAmp / 1000

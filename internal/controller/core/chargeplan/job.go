@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -25,12 +26,16 @@ type job struct {
 	// previous is the session's result in the previous plan, or a zero value.
 	result, previous *Vehicle
 	charger          *layout.Charger
-	// phaseCount is the charger's, and wattsPerAmp the vehicle's.
+	// phaseCount is the charger's, and wattsPerAmp the vehicle's. An uncontrolled job has no phases and no counters, because holdCurrents has taken its current.
 	phaseCount, wattsPerAmp        int64
 	arrivalMinute, departureMinute int64
 	priority                       int32
 	minAmps, maxAmps               unit.Amps
-	profile                        profile
+	// drawAmps is the most that the job draws in a forecast.
+	drawAmps unit.Amps
+	// deferralProfile is profile with the margins that only a deferral needs, and provenRate the rate of Session.ProvenWatts.
+	profile, deferralProfile profile
+	provenRate               int64
 	// expectedCharge is the mean of the remaining need, and highCharge a value that it rarely exceeds.
 	expectedCharge, highCharge int64
 	deviationWh                int64
@@ -50,7 +55,7 @@ func (j *job) convertToWh(charge int64) int64 { return charge * j.wattsPerAmp / 
 
 // getSoloAmps returns the job's current under limits if no other vehicle charges.
 func (j *job) getSoloAmps(limits *policy.Limits) unit.Amps {
-	amps := min(j.result.usableAmps, limits.Chargers[j.session.Charger].CapAmps, headroom(limits.Caps).getAmps(j.charger.Counters))
+	amps := min(j.drawAmps, limits.Chargers[j.session.Charger].CapAmps, headroom(limits.Caps).getAmps(j.charger.Counters))
 	if amps < j.minAmps {
 		return 0
 	}
@@ -134,10 +139,14 @@ func (p *Planner) newJob(session *Session, result, previous *Vehicle) job {
 	j := job{session: session, result: result, charger: charger, priority: limit.Priority, previous: previous, maxPrice: unknownPrice}
 	j.phaseCount = int64(bits.OnesCount32(charger.PhaseMask))
 	// Which phases a vehicle leaves unused is unknown, so its current counts on all of them.
-	if result.phaseCount = cmp.Or(int64(session.PhaseCount), previous.phaseCount); result.phaseCount <= 0 || result.phaseCount > j.phaseCount {
-		result.phaseCount = j.phaseCount
+	nominalWattsPerAmp := GetWattsPerAmp(s.Layout, session.Charger)
+	if result.wattsPerAmp = cmp.Or(session.WattsPerAmp, previous.wattsPerAmp); result.wattsPerAmp <= 0 || result.wattsPerAmp > nominalWattsPerAmp {
+		result.wattsPerAmp = nominalWattsPerAmp
 	}
-	j.wattsPerAmp = int64(s.Layout.Voltage) * result.phaseCount
+	j.wattsPerAmp, j.provenRate = max(result.wattsPerAmp/max(session.ShareCount, 1), 1), unboundedCharge
+	if session.ProvenWatts > 0 {
+		j.provenRate = max(1000*min(session.ProvenWatts, maxEnergyWh)/j.wattsPerAmp, 1)
+	}
 	j.minAmps, j.maxAmps = max(charger.MinAmps, min(session.MinAmps, charger.MaxAmps), 1), max(charger.MaxAmps, 1)
 	if session.MaxAmps > 0 {
 		j.maxAmps = min(session.MaxAmps, j.maxAmps)
@@ -151,19 +160,44 @@ func (p *Planner) newJob(session *Session, result, previous *Vehicle) job {
 	if session.CannotResume || result.protectedAmps > 0 {
 		result.protectedAmps = max(result.protectedAmps, j.minAmps)
 	}
-	if session.IsUncontrolled {
-		result.usableAmps = min(max(session.LimitAmps, 0), charger.MaxAmps)
-		result.protectedAmps = max(result.protectedAmps, result.usableAmps)
+	if j.drawAmps = result.usableAmps; session.IsUncontrolled {
+		j.fixLimit()
 	}
 
 	j.profile = newProfile(0, 0, usableRate, usableRate)
 	if session.hasBattery() {
 		j.profile = newProfile(j.convertToCharge(session.BatteryWh), session.TargetPercent, convertToRate(j.maxAmps), usableRate)
-	} else if s.Objective.DefersCharging() && session.hasDeclaredNeed() {
+	}
+	if j.deferralProfile = j.profile; !session.hasBattery() && session.hasDeclaredNeed() {
 		// Deferring must leave time for a taper, so an unknown battery is assumed to be filled from a third.
-		j.profile = newProfile(j.convertToCharge(session.NeededWh*3/2), 100, convertToRate(j.maxAmps), usableRate)
+		j.deferralProfile = newProfile(j.convertToCharge(session.NeededWh*3/2), 100, convertToRate(j.maxAmps), usableRate)
 	}
 	return j
+}
+
+// fixLimit sets the currents of an uncontrolled job, which draws only what outlasts its lease.
+func (j *job) fixLimit() {
+	j.result.usableAmps = min(max(j.session.LimitAmps, 0), j.charger.MaxAmps)
+	j.result.protectedAmps = max(j.result.protectedAmps, j.result.usableAmps)
+	if j.drawAmps = min(j.result.usableAmps, j.session.LimitAmps-max(j.session.ExpiringAmps, 0)); j.drawAmps < j.minAmps {
+		j.drawAmps = 0
+	}
+	j.charger, j.phaseCount = &layout.Charger{}, 0
+}
+
+// GetWattsPerAmp returns the least power that a charger offers for each ampere of its limit.
+func GetWattsPerAmp(depot *layout.Layout, charger int) int64 {
+	config := &depot.Chargers[charger]
+	phaseCount := bits.OnesCount32(config.PhaseMask)
+	if IsLimitedInWatts(config) {
+		return config.OCPP.GetMilliwattsPerAmp(phaseCount, depot.Voltage) / 1000
+	}
+	return int64(depot.Voltage) * int64(phaseCount)
+}
+
+// IsLimitedInWatts reports whether the charger offers the same power on any number of phases.
+func IsLimitedInWatts(config *layout.Charger) bool {
+	return config.OCPP != nil && config.OCPP.Unit == topology.UnitWatts
 }
 
 // setStay sets the job's arrival and departure. It returns false for an expected session that should be ignored.

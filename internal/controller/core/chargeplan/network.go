@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/chargeplan/maxflow"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
@@ -29,8 +30,8 @@ type exit struct {
 	arc maxflow.Arc
 	// parent is an index in network.exits, or -1 for the root.
 	parent int
-	// capacity excludes reservedCharge, which protected currents take.
-	capacity, reservedCharge int64
+	// capacity excludes reservedCharge, which protected currents take, and unusableCharge, which the order leaves unused.
+	capacity, reservedCharge, unusableCharge int64
 }
 
 // networkJob is a job on one phase. The charge of its protected current is fixed, and not part of the flow.
@@ -78,6 +79,16 @@ func (p *Planner) listSlots() {
 			}
 		}
 		p.slots = append(p.slots, current)
+	}
+	// A flow would also use the remainders that no vehicle can.
+	states, division := slices.DeleteFunc(p.listProgress(), func(s *progress) bool { return s.isSatisfied }), p.newDivision(true)
+	var usable *policy.Limits
+	for index := range p.slots {
+		if index == 0 || p.slots[index].limits != p.slots[index-1].limits {
+			usable = &policy.Limits{}
+			division.setUsableLimits(usable, &p.slots[index], states)
+		}
+		p.slots[index].usableCaps = usable.Caps
 	}
 }
 
@@ -131,7 +142,9 @@ func (p *Planner) addCircuits(n *network, phase int) {
 	for slotIndex := range n.slots {
 		slot := &n.slots[slotIndex]
 		for index, circuit := range circuits {
-			next, head := exit{parent: -1, capacity: convertToRate(max(getCapAmps(slot, circuit), 0)) * slot.getMinutes()}, maxflow.Sink
+			usableAmps := depot.GetPhases(slot.usableCaps, circuit)[phase]
+			next, head := exit{parent: -1, capacity: convertToRate(max(usableAmps, 0)) * slot.getMinutes()}, maxflow.Sink
+			next.unusableCharge = convertToRate(getCapAmps(slot, circuit)-usableAmps) * slot.getMinutes()
 			if index > 0 {
 				next.parent = slotIndex*n.circuitCount + parents[index]
 				head = n.firstNode + maxflow.Node(next.parent)
@@ -174,10 +187,13 @@ func (j *job) getProtectedCharge(slot *step) int64 {
 	return max(min(rate*j.getPluggedMinutes(slot), j.expectedCharge-rate*max(slot.startMinute-j.arrivalMinute, 0)), 0)
 }
 
-// resetFlow removes the flow, and opens every circuit.
-func (n *network) resetFlow() {
+// resetFlow removes the flow, and opens every circuit. Without any margin, the flow is that of the best schedule, which leaves nothing unused.
+func (n *network) resetFlow(m margins) {
 	n.graph.ClearFlow()
 	for _, e := range n.exits {
+		if m == (margins{}) {
+			e.capacity += e.unusableCharge
+		}
 		n.graph.SetCapacity(e.arc, e.capacity)
 	}
 }
@@ -199,13 +215,14 @@ func (n *network) setDemands(m margins) {
 
 func (n *network) setDemand(j *networkJob, m margins) {
 	charge := j.expectedCharge * (1000 + m.chargePermille) / 1000
-	marginMinutes := m.minutes
+	marginMinutes, profile := m.minutes, &j.profile
 	if m.coversHighNeed {
-		marginMinutes += j.profile.getMinutes(j.highCharge) - j.profile.getMinutes(j.expectedCharge)
+		profile = &j.deferralProfile
+		marginMinutes += profile.getMinutes(j.highCharge) - profile.getMinutes(j.expectedCharge)
 	}
-	deadline := min(max(j.departureMinute-marginMinutes, j.arrivalMinute+j.profile.getMinutes(charge)), j.departureMinute)
+	deadline := min(max(j.departureMinute-marginMinutes, j.arrivalMinute+profile.getMinutes(charge)), j.departureMinute)
 	// The taper is at the latest possible time, which bounds the rate of every feasible schedule.
-	laterCharge := j.profile.getFinalCharge(deadline - j.arrivalMinute)
+	laterCharge := profile.getFinalCharge(deadline - j.arrivalMinute)
 	deliverable, soloRate := int64(0), int64(0)
 	for index, arc := range j.arcs {
 		slot := &n.slots[j.firstSlot+index]
@@ -213,7 +230,7 @@ func (n *network) setDemand(j *networkJob, m margins) {
 			soloRate = convertToRate(j.getSoloAmps(slot.limits))
 		}
 		capacity := laterCharge
-		laterCharge = j.profile.getFinalCharge(deadline - slot.endMinute)
+		laterCharge = profile.getFinalCharge(deadline - slot.endMinute)
 		protectedCharge := j.getProtectedCharge(slot)
 		capacity = max(min(capacity-laterCharge, soloRate*j.getPluggedMinutes(slot))-protectedCharge, 0)
 		n.graph.SetCapacity(arc, capacity)

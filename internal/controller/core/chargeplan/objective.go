@@ -27,7 +27,7 @@ func (p *Planner) setBudgets() (defers bool) {
 
 // prepareBudgets removes the flow and the root's capacity, and sets the demands.
 func (n *network) prepareBudgets(m margins) {
-	n.resetFlow()
+	n.resetFlow(m)
 	n.setDemands(m)
 	for slot := range n.slots {
 		n.graph.SetCapacity(n.getRootExit(slot).arc, 0)

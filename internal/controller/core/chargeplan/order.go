@@ -50,9 +50,9 @@ func (p *Planner) listProgress() []*progress {
 	return pointers
 }
 
-// getHighMinutes returns the time that the job needs at full rate if its need turns out high.
+// getHighMinutes returns the time that the job needs at its proven rate if its need turns out high.
 func (s *progress) getHighMinutes() int64 {
-	return s.profile.getMinutes(s.highCharge - s.deliveredCharge)
+	return s.deferralProfile.getMinutesBelow(s.highCharge-s.deliveredCharge, s.provenRate)
 }
 
 // updateKey sets the sort key for minute.

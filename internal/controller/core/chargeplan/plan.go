@@ -69,8 +69,8 @@ type Vehicle struct {
 	firstTurnAmps, taperAmps unit.Amps
 	sharesEqually            bool
 	accepted                 acceptedRate
-	// phaseCount outlasts the measurement that has shown it.
-	phaseCount int64
+	// wattsPerAmp is that of a Session, and outlasts the measurement that has shown it.
+	wattsPerAmp int64
 }
 
 // WaitReason says why a vehicle gets no current.

@@ -63,6 +63,7 @@ func (p *Planner) computePlan(snapshot *Snapshot, solvesFlows bool) *Plan {
 	p.listJobs()
 	p.listSteps(changes, prices)
 	p.protectEqualShares()
+	p.holdCurrents()
 	if solvesFlows {
 		p.buildNetworks()
 		p.defers = !p.shedJobs() && plan.Problem == "" && p.setBudgets()

@@ -24,7 +24,7 @@ const (
 func (p *Planner) solveNetworks(m margins) (deficit int64) {
 	for phase := range p.networks {
 		n := &p.networks[phase]
-		n.resetFlow()
+		n.resetFlow(m)
 		n.setDemands(m)
 		n.graph.Augment()
 		deficit += n.getDeficit() * p.getPhasesPerNetwork()
@@ -40,8 +40,29 @@ func (p *Planner) shedJobs() (hasShed bool) {
 	for p.shedBatch() {
 		hasShed = true
 	}
+	p.keepForecasts()
 	p.measureDeficit()
 	return hasShed
+}
+
+// keepForecasts returns to the previous plan's choice if this one sheds a job that was on track, and the order still fills all others under that choice.
+func (p *Planner) keepForecasts() {
+	wasOnTrack := func(j job) bool { return j.previous.Finish != 0 && !j.previous.IsShed && j.previous.ShortfallWh == 0 }
+	if !slices.ContainsFunc(p.jobs, func(j job) bool { return j.result.IsShed && wasOnTrack(j) }) {
+		return
+	}
+	isShed := make([]bool, len(p.jobs))
+	for index, j := range p.jobs {
+		isShed[index], j.result.IsShed = j.result.IsShed, j.previous.IsShed && j.isFlexible || j.result.IsShed && !wasOnTrack(j)
+	}
+	isShort := func(s *progress) bool {
+		return s.isFlexible && !s.isSatisfied && !s.result.IsShed && s.deliveredCharge < s.expectedCharge && s.departureMinute <= horizonMinutes
+	}
+	if slices.ContainsFunc(p.simulateSteps(true), isShort) {
+		for index, j := range p.jobs {
+			j.result.IsShed = isShed[index]
+		}
+	}
 }
 
 // measureDeficit compares the deficit without margins with the standard deviation of the demand in the minimum cuts.

@@ -46,6 +46,8 @@ type Snapshot struct {
 	BaseLoad layout.Counters
 	// MeasuredBaseLoadWatts is nil unless a meter on the root has a power that differs from BaseLoad, which may include a margin.
 	MeasuredBaseLoadWatts *int64
+	// HeldAmps is nil, or has for each charger whose limit cannot be changed the current that stays reserved for it.
+	HeldAmps []unit.Amps
 	// Sessions has the vehicles that demand current, and those that are expected.
 	Sessions []Session
 	// Completions has the sessions that recently reached their target. They calibrate the declared needs.
@@ -99,9 +101,15 @@ type Session struct {
 	IsSatisfied bool
 	// IsInflexible keeps the session from being deferred or shed.
 	IsInflexible bool
+	// MustNotWait keeps it from being deferred only.
+	MustNotWait bool
 
-	// PhaseCount is the number of phases that the vehicle uses, if that is less than its charger has.
-	PhaseCount int
+	// WattsPerAmp is the measured power for each ampere of the limit. It is below GetWattsPerAmp for a vehicle that leaves phases unused.
+	WattsPerAmp int64
+	// ShareCount is the number of equal parts of the charger's limit, of which the vehicle gets one.
+	ShareCount int64
+	// ProvenWatts is a power that the vehicle is certain to accept. It is deferred only while that would suffice. 0 means its maximum.
+	ProvenWatts int64
 	// MinAmps and MaxAmps are the vehicle's. If unknown, the charger's apply.
 	MinAmps, MaxAmps unit.Amps
 	// LimitAmps is the limit in force.
@@ -112,4 +120,6 @@ type Session struct {
 	CannotResume bool
 	// IsUncontrolled is set if the limit cannot be changed, as for an unreachable charger.
 	IsUncontrolled bool
+	// ExpiringAmps is the part of an uncontrolled LimitAmps that ends with the charger's lease.
+	ExpiringAmps unit.Amps
 }

@@ -202,7 +202,7 @@ func (r *Reconciler) handleExposureChange(index int) {
 	r.needsAllocation = r.needsAllocation || r.isFrozen || r.totals.keepsVehicles
 	switch r.chargers[index].condition {
 	case allocation.Silent:
-		r.needsAllocation, r.schedule.needsTargets = true, true
+		r.needsAllocation, r.schedule.needsTargets, r.charging.isOutdated = true, true, true
 	case allocation.Lagging:
 		r.needsAllocation = r.needsAllocation || r.dependsOnExposure
 	case allocation.Prompt:

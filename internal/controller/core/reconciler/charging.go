@@ -125,6 +125,9 @@ func (r *Reconciler) trackCharger(now unit.Instant, index int, observation *deli
 	}
 	tracker, charger := &c.trackers[handle], r.describeForPlan(index)
 	previousKey := tracker.VehicleKey
+	if result := r.getPlanResult(); result != nil {
+		charger.IsPowerKnown = result.Chargers[index].IsPowerKnown
+	}
 	c.isOutdated = tracker.Observe(now, &charger) || c.isOutdated
 	if tracker.VehicleKey != previousKey && c.order.GetDirective(index).Rank > 0 {
 		c.order.Overlay.RemoveSession(index)
@@ -144,6 +147,16 @@ func (r *Reconciler) describeForPlan(index int) roster.Charger {
 	}
 	if !charger.HasAnswered && !charger.IsUncontrolled {
 		charger.LimitAmps = c.progress.GrantedAmps
+	}
+	switch charger.DrawsNothing, charger.IsUnreachable = c.demandLimit.IsLast, c.progress.GetState() == delivery.Silent; {
+	case charger.IsUnreachable:
+		charger.AssuredAmps, charger.HeldAmps = min(charger.LimitAmps, r.getFallbackInForce(index)), r.ledger.GetAccount(index).GetLastingExposure()
+		if !c.progress.Authority.IsBound() { // No device has ever connected.
+			charger.AssuredAmps = 0
+		}
+	case charger.IsUncontrolled:
+		charger.HeldAmps = r.ledger.GetAccount(index).GetSteppedExposure()
+		charger.AssuredAmps = charger.HeldAmps
 	}
 	return charger
 }
@@ -178,6 +191,7 @@ func (r *Reconciler) requestPlan(now unit.Instant) *roster.Input {
 	// Periods are aligned with the store's clock, as prices and a meter's intervals are.
 	const period = unit.StoreTime(chargeplan.Interval / time.Microsecond)
 	isPeriodOver := planTime/period != c.requestedTime/period
+	c.isOutdated = c.isOutdated || !c.isAwaited && c.result != nil && now >= c.result.ValidUntil
 	if planTime == 0 || c.isAwaited && elapsed < chargePlanTimeout || !c.isOutdated && !isPeriodOver || elapsed < minChargePlanSpacing {
 		return nil
 	}
@@ -195,7 +209,7 @@ func (r *Reconciler) requestPlan(now unit.Instant) *roster.Input {
 	for index := range r.chargers {
 		r.trackCharger(now, index, nil)
 		charger := r.describeForPlan(index)
-		charger.Connectors, charger.Tracker = slices.Clone(charger.Connectors), c.trackers[r.chargers[index].handle]
+		charger.Connectors, charger.Tracker = slices.Clone(charger.Connectors), c.trackers[r.chargers[index].handle].Clone()
 		input.Chargers[index] = charger
 		input.IsIncomplete = input.IsIncomplete || !charger.HasAnswered && !charger.IsUncontrolled && now.Sub(r.startedAt) < answerTimeout
 		c.hasOwnDeparture = c.hasOwnDeparture || roster.HasOwnDeparture(charger.Connectors)

@@ -20,6 +20,7 @@ func (r *Reconciler) newDemandModel() allocation.DemandModel {
 	m := allocation.DemandModel{
 		Layout: r.layout, Demands: slices.Clone(r.demands), Fixed: r.listSilentAmps((*ledger.Account).GetSteppedExposure),
 		Loads: r.appendLoads(make([]allocation.Load, 0, len(r.chargers))), IsFast: slices.Clone(r.isFast), Targets: slices.Clone(r.targets), IsFrozen: r.isFrozen,
+		OrderedShares: slices.Clone(r.planner.OrderedShares),
 	}
 	if r.reportsDeferrals() {
 		m.Order = r.charging.order

@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -14,14 +13,16 @@ import (
 const (
 	// minPossibleStay is the time before the default departure from which no further vehicle is expected on a vacant charger.
 	minPossibleStay = 6 * time.Hour
+	// maxLaterShift bounds the listed departures that have no forecast because they follow another and have no arrival.
+	maxLaterShift = 24 * time.Hour
 	// A plan has the earliest expected vehicles, up to these many, so that its time follows the depot's size.
 	maxExpectedPerCharger, maxExpectedBaseCount = 4, 200
 )
 
 // listAbsentStays adds the departures within the horizon that have no plugged vehicle.
 func (d *depot) listAbsentStays() {
-	// isEngaged has the vehicles and connectors with an earlier departure.
-	isMatched, isEngaged := map[*wire.Departure]bool{}, map[subject]bool{}
+	// earlier has the latest departure so far of each vehicle and connector.
+	isMatched, earlier := map[*wire.Departure]bool{}, map[subject]*wire.Departure{}
 	for _, s := range d.stays {
 		isMatched[s.departure] = true
 	}
@@ -35,8 +36,9 @@ func (d *depot) listAbsentStays() {
 			continue
 		}
 		// Without an arrival, nothing can be said of a stay until the one before it has ended.
-		isLater := arrival == 0 && isEngaged[subject]
-		if isEngaged[subject] = true; isMatched[departure] || isLater {
+		previous := earlier[subject]
+		isLater := arrival == 0 && previous != nil
+		if earlier[subject] = departure; isMatched[departure] || isLater && leavesAt > d.Now.Add(maxLaterShift) {
 			continue
 		}
 		if len(d.stays) == maxCount {
@@ -46,6 +48,11 @@ func (d *depot) listAbsentStays() {
 		s := &stay{id: "/" + departure.Id, charger: noCharger, connectorID: departure.ConnectorId, vehicle: d.Items.GetVehicle(departure.VehicleId), arrival: arrival}
 		if index, exists := d.Layout.FindCharger(departure.ChargerId); exists && !d.Layout.Chargers[index].Draining {
 			s.charger = index
+		} else if departure.VehicleId == "" {
+			s.problem = fmt.Sprintf("charger %q is not in the depot", departure.ChargerId)
+		}
+		if isLater {
+			s.problem = fmt.Sprintf("it has no arrival, and follows departure %q", previous.Id)
 		}
 		s.applyDeparture(departure, d.Now)
 		s.applyVehicle()
@@ -67,32 +74,12 @@ func getSubject(departure *wire.Departure) subject {
 	return subject{chargerID: departure.ChargerId, connectorID: departure.ConnectorId}
 }
 
-// recallStay finds out whether an absent vehicle has come and gone. A new owner has only the charger's ended sessions.
-func (d *depot) recallStay(s *stay) {
-	if known := d.memory.matched[s.departure.Id]; known != nil && known.departure.DepartureUnixMicros == s.departure.DepartureUnixMicros {
-		s.hasLeft, s.hasStopped, s.deliveredWh = true, known.hasStopped, known.deliveredWh
-		s.chargePercent, s.chargeSampleWh = known.chargePercent, known.chargeSampleWh
-		return
-	}
-	if s.charger == noCharger {
-		return
-	}
-	for _, report := range d.Chargers[s.charger].Connectors {
-		for _, ended := range report.EndedSessions {
-			isSameConnector := s.connectorID == 0 || s.connectorID == uint32(report.Id)
-			if isSameConnector && d.convertClock(report, ended.GetEndedAt()) > max(s.arrival, s.leavesAt.Add(-maxOverstay)) {
-				s.hasLeft, s.deliveredWh = true, clampEnergy(ended.GetEnergyWh())
-			}
-		}
-	}
-}
-
 // isExpected reports whether the plan must leave room for an absent vehicle. One that has left with too little may be plugged in again.
 func (s *stay) isExpected() bool {
-	return !s.isPlugged && (!s.hasLeft || !s.isFull())
+	return !s.isPlugged && s.problem == "" && (!s.hasLeft || s.getFullness() != full)
 }
 
-// listVacantChargers returns the chargers without a vehicle that no expected vehicle's departure names.
+// listVacantChargers returns the controlled chargers without a vehicle that no expected vehicle's departure names.
 func (d *depot) listVacantChargers() (indexes []int) {
 	isNamed := make([]bool, len(d.Chargers))
 	for _, s := range d.stays {
@@ -101,34 +88,11 @@ func (d *depot) listVacantChargers() (indexes []int) {
 		}
 	}
 	for index := range d.Chargers {
-		if !d.isOccupied[index] && !isNamed[index] && !d.Layout.Chargers[index].Draining {
+		if !d.isOccupied[index] && !isNamed[index] && !d.Layout.Chargers[index].Draining && !d.Chargers[index].IsUncontrolled {
 			indexes = append(indexes, index)
 		}
 	}
 	return indexes
-}
-
-// listExpectedSessions spreads the vehicles whose chargers are unknown evenly over the vacant ones, or else over all.
-func (d *depot) listExpectedSessions() (sessions []chargeplan.Session) {
-	vacant, guessCount, guessIndex := d.listVacantChargers(), d.countUnplacedStays(), 0
-	for _, s := range d.stays {
-		if !s.isExpected() || len(d.Chargers) == 0 {
-			continue
-		}
-		session := s.buildSession()
-		session.IsExpected, session.Arrival, session.DeliveredWh, session.ChargePercent = true, cmp.Or(s.arrival, d.Now), 0, 0
-		if s.hasLeft {
-			session.Arrival, session.NeededWh = d.Now, max(s.declaredWh-s.deliveredWh, 0)
-		}
-		if s.charger == noCharger {
-			if session.Charger = guessIndex * len(d.Chargers) / guessCount; len(vacant) >= guessCount {
-				session.Charger = vacant[guessIndex*len(vacant)/guessCount]
-			}
-			guessIndex++
-		}
-		sessions, d.groups = append(sessions, session), append(d.groups, group{stays: []*stay{s}})
-	}
-	return sessions
 }
 
 func (d *depot) countUnplacedStays() (count int) {
@@ -150,7 +114,7 @@ func (d *depot) listPossibleSessions() (sessions []chargeplan.Session) {
 	vacant := d.listVacantChargers()
 	for _, index := range vacant[min(d.countUnplacedStays(), len(vacant)):] {
 		sessions = append(sessions, chargeplan.Session{
-			Charger: index, IsExpected: true, Arrival: d.Now, Departure: convertTime(leavesAt), NeededWh: settings.DefaultDeparture.EnergyWh,
+			Charger: index, ShareCount: d.getDivisor(index), IsExpected: true, Arrival: d.Now, Departure: convertTime(leavesAt), NeededWh: settings.DefaultDeparture.EnergyWh,
 		})
 	}
 	return sessions

@@ -27,6 +27,8 @@ const (
 	available = chargerpb.ConnectorState_CONNECTOR_STATE_AVAILABLE
 	charging  = chargerpb.ConnectorState_CONNECTOR_STATE_CHARGING
 	suspended = chargerpb.ConnectorState_CONNECTOR_STATE_SUSPENDED_BY_VEHICLE
+	paused    = chargerpb.ConnectorState_CONNECTOR_STATE_SUSPENDED_BY_CHARGER
+	finished  = chargerpb.ConnectorState_CONNECTOR_STATE_FINISHED
 	faulted   = chargerpb.ConnectorState_CONNECTOR_STATE_FAULTED
 )
 
@@ -88,7 +90,7 @@ func (f *fixture) reportConnectors(index int, connectors ...*chargerpb.Connector
 	c := &f.chargers[index]
 	c.Demand.MaxAmps = 0
 	for position, connector := range connectors {
-		if connector.Id = int32(position + 1); connector.State == charging {
+		if connector.Id = int32(position + 1); connector.State == charging || connector.State == paused {
 			c.Demand.MaxAmps = 16
 		}
 	}
@@ -99,6 +101,45 @@ func (f *fixture) reportConnectors(index int, connectors ...*chargerpb.Connector
 func (f *fixture) newConnector(vehicleID string) *chargerpb.Connector {
 	f.sessionCount++
 	return &chargerpb.Connector{State: charging, Session: &chargerpb.Session{Id: f.sessionCount, StartedAt: getMicros(f.hours), VehicleKey: charger.HashVehicleID(vehicleID)}}
+}
+
+// reportCharging lets a new vehicle at the charger a draw for chargingHours, in no time, and then reports each of states.
+func (f *fixture) reportCharging(vehicleID string, chargingHours float64, states ...chargerpb.ConnectorState) *chargerpb.Connector {
+	connector := f.newConnector(vehicleID)
+	f.chargers[0].LimitAmps = 16
+	f.reportConnectors(0, connector)
+	for _, state := range append([]chargerpb.ConnectorState{charging}, states...) {
+		connector = connector.CloneVT()
+		if connector.State, connector.Session.EnergyWh, f.chargers[0].LimitAmps = state, int64(chargingHours*fullHourWh), 16; state == paused {
+			f.chargers[0].LimitAmps = 0
+		}
+		f.reportConnectors(0, connector)
+	}
+	return connector
+}
+
+// reportPower lets a new vehicle at the charger a draw watts under a limit of 16 A for a minute.
+func (f *fixture) reportPower(watts int32) {
+	connector := f.newConnector("")
+	connector.PowerWatts, f.chargers[0].LimitAmps = &watts, 16
+	f.reportConnectors(0, connector)
+	f.hours += 1.0 / 60
+	f.reportConnectors(0, connector)
+}
+
+// reportEnd ends the session of connector at the charger a.
+func (f *fixture) reportEnd(connector *chargerpb.Connector) {
+	session := connector.Session.CloneVT()
+	session.EndedAt = getMicros(f.hours)
+	f.reportConnectors(0, &chargerpb.Connector{State: available, EndedSessions: []*chargerpb.Session{session}})
+}
+
+// setOCPPModel makes the charger a an OCPP charger with maxAmps.
+func (f *fixture) setOCPPModel(maxAmps int32, model topology.OCPPModel) {
+	depot := &topology.Depot{ID: "north", Circuits: []topology.Circuit{{ID: "main", RatingAmps: 400}}, Chargers: []topology.Charger{
+		{ID: "a", Circuit: "main", MaxAmps: maxAmps, Protocol: topology.ProtocolOCPP, OCPP: &model},
+	}}
+	f.layout, f.chargers = layout.New(wire.EncodeDepot(depot), nil), f.chargers[:1]
 }
 
 // reportDemand is a Status of the charger a, with firmware that reports no connectors.

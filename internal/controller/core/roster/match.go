@@ -2,6 +2,7 @@ package roster
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/planning"
@@ -20,52 +21,69 @@ const (
 	maxShiftOverlap = time.Hour
 )
 
-// matchDepartures gives each plugged vehicle its departure: by its id, else by its charger, else the depot's default.
-func (d *depot) matchDepartures() {
-	// byKey finds the vehicles that send their own id, and so need no registration.
-	byVehicle, byKey, byCharger := map[string][]*wire.Departure{}, map[string][]*wire.Departure{}, map[string][]*wire.Departure{}
-	for _, departure := range d.Items.ListDepartures() {
-		if unit.StoreTime(departure.DepartureUnixMicros) <= d.Now.Add(-maxOverstay) {
-			continue
-		}
-		if id := departure.VehicleId; id != "" && d.Items.GetVehicle(id) != nil {
-			byVehicle[id] = append(byVehicle[id], departure)
+// departureIndex has the departures in time order. byKey is for the vehicles that send their own id, and so need no registration.
+type departureIndex struct {
+	byVehicle, byKey, byCharger map[string][]*wire.Departure
+}
+
+func newDepartureIndex(items *planning.Depot) departureIndex {
+	index := departureIndex{map[string][]*wire.Departure{}, map[string][]*wire.Departure{}, map[string][]*wire.Departure{}}
+	for _, departure := range items.ListDepartures() {
+		if id := departure.VehicleId; id != "" && items.GetVehicle(id) != nil {
+			index.byVehicle[id] = append(index.byVehicle[id], departure)
 		} else if id != "" {
 			key := string(charger.HashVehicleID(id))
-			byKey[key] = append(byKey[key], departure)
+			index.byKey[key] = append(index.byKey[key], departure)
 		}
 		if id := departure.ChargerId; id != "" {
-			byCharger[id] = append(byCharger[id], departure)
+			index.byCharger[id] = append(index.byCharger[id], departure)
 		}
 	}
+	return index
+}
+
+// getVehicleID returns the id of the session's vehicle, if the registry or a departure has it.
+func (d *depot) getVehicleID(s *stay) string {
+	if own := d.departures.byKey[string(s.vehicleKey)]; s.recognized == nil && len(own) > 0 {
+		return own[0].VehicleId
+	}
+	return s.recognized.GetId()
+}
+
+// findVehicleDeparture returns the departure that the session's vehicle has at the time at, or nil.
+func (d *depot) findVehicleDeparture(s *stay, at unit.StoreTime, isTaken map[*wire.Departure]bool) *wire.Departure {
+	candidates := d.departures.byKey[string(s.vehicleKey)]
+	if s.recognized != nil {
+		candidates = d.departures.byVehicle[s.recognized.Id]
+	}
+	return s.selectDeparture(at, candidates, func(departure *wire.Departure) bool { return !isTaken[departure] })
+}
+
+// findChargerDeparture returns the departure that the session's connector has at the time at, or nil.
+// One that names a vehicle is not for another known one, nor for an unknown one once its own has been seen.
+func (d *depot) findChargerDeparture(s *stay, at unit.StoreTime, isTaken map[*wire.Departure]bool) *wire.Departure {
+	vehicleID := d.getVehicleID(s)
+	return s.selectDeparture(at, d.departures.byCharger[d.Layout.Chargers[s.charger].ID], func(departure *wire.Departure) bool {
+		isOwn := func(other *stay) bool { return d.getVehicleID(other) == departure.VehicleId }
+		isOtherVehicle := departure.VehicleId != "" && departure.VehicleId != vehicleID &&
+			(vehicleID != "" || len(s.vehicleKey) > 0 && slices.ContainsFunc(d.memory.sessions[departure.Id], isOwn))
+		return !isTaken[departure] && !isOtherVehicle && (departure.ConnectorId == 0 || departure.ConnectorId == max(s.connectorID, 1))
+	})
+}
+
+// matchDepartures gives each plugged vehicle its departure: by its id, else by its charger, else the depot's default.
+func (d *depot) matchDepartures() {
 	isTaken := map[*wire.Departure]bool{}
-	takeDeparture := func(s *stay, candidates []*wire.Departure, isEligible func(*wire.Departure) bool) {
-		var eligible []*wire.Departure
-		for _, departure := range candidates {
-			if !isTaken[departure] && isEligible(departure) {
-				eligible = append(eligible, departure)
+	for _, findDeparture := range []func(*stay, unit.StoreTime, map[*wire.Departure]bool) *wire.Departure{d.findVehicleDeparture, d.findChargerDeparture} {
+		for _, s := range d.stays {
+			if s.departure != nil {
+				continue
+			}
+			if departure := findDeparture(s, d.Now, isTaken); departure != nil {
+				isTaken[departure] = true
+				s.applyDeparture(departure, d.Now)
 			}
 		}
-		if departure := d.selectDeparture(s, eligible); departure != nil {
-			isTaken[departure] = true
-			s.applyDeparture(departure, d.Now)
-		}
-	}
-	for _, s := range d.stays {
-		candidates := byKey[string(s.vehicleKey)]
-		if s.vehicle != nil {
-			candidates = byVehicle[s.vehicle.Id]
-		}
-		takeDeparture(s, candidates, func(*wire.Departure) bool { return true })
-	}
-	for _, s := range d.stays {
-		if s.departure != nil {
-			continue
-		}
-		takeDeparture(s, byCharger[d.Layout.Chargers[s.charger].ID], func(departure *wire.Departure) bool {
-			isOtherVehicle := s.vehicle != nil && departure.VehicleId != "" && departure.VehicleId != s.vehicle.Id
-			return !isOtherVehicle && (departure.ConnectorId == 0 || departure.ConnectorId == max(s.connectorID, 1))
-		})
 	}
 	for _, s := range d.stays {
 		if s.vehicle == nil {
@@ -76,13 +94,16 @@ func (d *depot) matchDepartures() {
 	}
 }
 
-// selectDeparture returns the first of candidates, which are in time order, that ends the stay, or nil.
-func (d *depot) selectDeparture(s *stay, candidates []*wire.Departure) *wire.Departure {
+// selectDeparture returns the first eligible one of departures, which are in time order, that ends the stay as of the time at, or nil.
+func (s *stay) selectDeparture(at unit.StoreTime, departures []*wire.Departure, isEligible func(*wire.Departure) bool) *wire.Departure {
+	var candidates []*wire.Departure
+	for _, departure := range departures {
+		if unit.StoreTime(departure.DepartureUnixMicros) > max(s.arrival, at.Add(-maxOverstay)) && isEligible(departure) {
+			candidates = append(candidates, departure)
+		}
+	}
 	for index, departure := range candidates {
 		leavesAt, arrival := unit.StoreTime(departure.DepartureUnixMicros), unit.StoreTime(departure.ArrivalUnixMicros)
-		if leavesAt <= s.arrival {
-			continue
-		}
 		// This departure's vehicle may have left early, and the plugged one be that of the next shift.
 		if index+1 < len(candidates) {
 			nextArrival := unit.StoreTime(candidates[index+1].ArrivalUnixMicros)
@@ -90,7 +111,7 @@ func (d *depot) selectDeparture(s *stay, candidates []*wire.Departure) *wire.Dep
 				continue
 			}
 		}
-		if cmp.Or(s.arrival, d.Now) < arrival.Add(-maxEarliness) && d.Now < arrival {
+		if cmp.Or(s.arrival, at) < arrival.Add(-maxEarliness) && at < arrival {
 			return nil
 		}
 		return departure

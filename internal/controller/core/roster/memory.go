@@ -12,12 +12,14 @@ import (
 // completionLifetime keeps the calibration to one night.
 const completionLifetime = 12 * time.Hour
 
-// memory is what one plan tells the next. A new owner has none, which costs only precision.
+// memory is what one plan tells the next. A new owner has none, so it has only the sessions that the chargers still report.
 type memory struct {
-	// matched has the latest state of each departure's vehicle, by departure id, until the departure has passed.
-	matched map[string]*stay
+	// sessions has each departure's sessions in time order, by departure id. Each has only its own energy, and is never modified.
+	sessions map[string][]*stay
 	// completions is by stay id.
 	completions map[string]completion
+	// models has the lowest power for each ampere that was measured.
+	models map[vehicleModel]int64
 }
 
 type completion struct {
@@ -25,58 +27,28 @@ type completion struct {
 	recordedAt unit.StoreTime
 }
 
-func (d *depot) updateMemory() {
-	m := memory{map[string]*stay{}, map[string]completion{}}
-	var previous memory
-	if d.Previous != nil {
-		previous = d.Previous.memory
+func (d *depot) getPreviousMemory() memory {
+	if d.Previous == nil {
+		return memory{}
 	}
-	for id, s := range previous.matched {
-		if s.leavesAt > d.Now {
-			m.matched[id] = d.completeStay(s)
-		}
-	}
-	for id, c := range previous.completions {
+	return d.Previous.memory
+}
+
+func (d *depot) recordCompletions() {
+	d.memory.completions = map[string]completion{}
+	for id, c := range d.getPreviousMemory().completions {
 		if d.Now.Sub(c.recordedAt).Abs() < completionLifetime {
-			m.completions[id] = c
+			d.memory.completions[id] = c
 		}
 	}
 	for _, s := range d.stays {
-		// A limit of 0 A hides that the vehicle has stopped by itself.
-		known, isKnown := m.completions[s.id]
-		s.hasStopped = s.hasStopped || isKnown && known.DeliveredWh == s.deliveredWh && s.hasDelivered(fullPercent)
-		switch {
+		switch known, isKnown := d.memory.completions[s.id]; {
 		case !s.hasStopped:
-			delete(m.completions, s.id)
+			delete(d.memory.completions, s.id)
 		case !isKnown || known.DeliveredWh != s.deliveredWh || known.DeclaredWh != s.declaredWh:
-			m.completions[s.id] = completion{chargeplan.Completion{DeclaredWh: s.declaredWh, DeliveredWh: s.deliveredWh}, d.Now}
-		}
-		if s.departure != nil {
-			m.matched[s.departure.Id] = s
+			d.memory.completions[s.id] = completion{chargeplan.Completion{DeclaredWh: s.declaredWh, DeliveredWh: s.deliveredWh}, d.Now}
 		}
 	}
-	d.memory = m
-}
-
-// completeStay returns a copy of an earlier plan's stay, with the energy that it has had since.
-func (d *depot) completeStay(previous *stay) *stay {
-	s := *previous
-	if !s.isPlugged || d.Previous.Layout != d.Layout {
-		s.isPlugged = false
-		return &s
-	}
-	c := &d.Chargers[s.charger]
-	if s.isPlugged = false; s.connectorID == 0 && !c.wasDemanding {
-		s.deliveredWh = max(s.deliveredWh, clampEnergy(c.energyWh))
-	}
-	for _, report := range c.Connectors {
-		for _, ended := range report.EndedSessions {
-			if uint32(report.Id) == s.connectorID && ended.GetId() == s.sessionID {
-				s.deliveredWh = max(s.deliveredWh, clampEnergy(ended.GetEnergyWh()))
-			}
-		}
-	}
-	return &s
 }
 
 func (m memory) listCompletions() (completions []chargeplan.Completion) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/chargeplan"
@@ -33,26 +34,15 @@ const (
 	shortfallStopped    = "stopped"
 )
 
-// A vehicle that stops by itself with plausiblePercent of its declared need was declared too high, and has not failed.
-const plausiblePercent = 60
+// reconnectTimeout is the time for which an unreachable charger is expected back, as after a gateway's restart. Its vehicles are unknown meanwhile.
+const reconnectTimeout = 30 * time.Second
 
-// isFull reports whether a vehicle that draws nothing more has had enough. A default is no statement about one vehicle's need.
-func (s *stay) isFull() bool {
-	switch {
-	case s.isSatisfied() || s.hasDelivered(100) || s.getChargePercent() >= 99 && s.hasStopped:
-		return true
-	case s.hasChargeTarget():
-		return *s.chargePercent >= s.targetPercent-1
-	case s.hasStopped:
-		return s.hasDelivered(plausiblePercent) || s.deliveredWh > 0 && (s.departure == nil || s.declaredWh == 0)
-	}
-	// Firmware without connectors reports a full vehicle as unplugged.
-	return s.hasLeft && s.hasDelivered(fullPercent)
-}
+var statesBySeverity = []string{StateShort, StateUnknown, StateOnTrack, StateReady}
 
-// getToleranceWh returns the shortfall that is within the error of a forecast.
-func (s *stay) getToleranceWh() int64 {
-	return cmp.Or(s.batteryWh/100, s.getNeededWh()/50)
+// mayReconnect reports whether a charger has been unreachable for less than reconnectTimeout.
+func (d *depot) mayReconnect(charger int) bool {
+	c := &d.Chargers[charger]
+	return c.IsUnreachable && d.Instant.Sub(c.unreachableSince) < reconnectTimeout
 }
 
 func (d *depot) buildResult(plan *chargeplan.Plan, kind string) *Result {
@@ -61,14 +51,17 @@ func (d *depot) buildResult(plan *chargeplan.Plan, kind string) *Result {
 		IsInfeasible: plan.IsInfeasible, DeficitWh: plan.DeficitWh,
 	}
 	result := &Result{Plan: plan, Readiness: readiness, Layout: d.Layout, Chargers: make([]ChargerResult, len(d.Chargers)), memory: d.memory}
+	result.ValidUntil = unit.DistantFuture
 	for index := range d.Chargers {
-		result.Chargers[index].VehicleKey = d.Chargers[index].VehicleKey
+		if result.Chargers[index].VehicleKey = d.Chargers[index].VehicleKey; d.mayReconnect(index) {
+			result.ValidUntil = min(result.ValidUntil, d.Chargers[index].unreachableSince.Add(reconnectTimeout))
+		}
 	}
 	groupIndexes := make(map[*stay]int, len(d.stays))
 	for index, g := range d.groups {
 		for _, s := range g.stays {
 			if groupIndexes[s] = index; s.isPlugged {
-				result.Chargers[s.charger].Planned = &plan.Vehicles[index]
+				result.Chargers[s.charger].Planned, result.Chargers[s.charger].IsPowerKnown = &plan.Vehicles[index], d.isPowerKnown(s)
 			}
 		}
 	}
@@ -82,13 +75,8 @@ func (d *depot) buildResult(plan *chargeplan.Plan, kind string) *Result {
 		} else {
 			addFinalState(v, s)
 		}
-		if d.isUnconfirmed(s) {
+		if d.qualifyState(v, s, unidentifiedIndex) {
 			result.isUnconfirmed[v] = true
-		} else if unidentifiedIndex >= 0 && !s.isPlugged && !s.hasLeft && v.VehicleId != "" && s.arrival <= d.Now {
-			if result.isUnconfirmed[v] = true; v.State == StateShort {
-				v.State, v.ShortfallWh, v.ShortfallReason, v.ExpectedWh = StateUnknown, 0, "", v.DeliveredWh
-				v.Problem = fmt.Sprintf("it may be at charger %q, which has not reported its vehicle", d.Layout.Chargers[d.stays[unidentifiedIndex].charger].ID)
-			}
 		}
 		if readiness.Vehicles = append(readiness.Vehicles, v); v.State == StateShort {
 			readiness.ShortCount, readiness.ShortfallWh = readiness.ShortCount+1, readiness.ShortfallWh+v.ShortfallWh
@@ -99,8 +87,12 @@ func (d *depot) buildResult(plan *chargeplan.Plan, kind string) *Result {
 	}
 	readiness.VehicleCount = int32(len(readiness.Vehicles))
 	slices.SortStableFunc(readiness.Vehicles, func(a, b *wire.VehicleReadiness) int {
-		// As unsigned, an unknown departure of 0 sorts last.
-		return cmp.Or(cmp.Compare(b.ShortfallWh, a.ShortfallWh), cmp.Compare(uint64(a.DepartureUnixMicros-1), uint64(b.DepartureUnixMicros-1)))
+		// This is the api's order, so that a limit keeps the same vehicles. As unsigned, an unknown departure of 0 sorts last.
+		return cmp.Or(
+			slices.Index(statesBySeverity, a.State)-slices.Index(statesBySeverity, b.State), cmp.Compare(b.ShortfallWh, a.ShortfallWh),
+			cmp.Compare(uint64(a.DepartureUnixMicros-1), uint64(b.DepartureUnixMicros-1)),
+			cmp.Compare(a.VehicleId, b.VehicleId), cmp.Compare(a.ChargerId, b.ChargerId), cmp.Compare(a.ConnectorId, b.ConnectorId),
+		)
 	})
 	for _, load := range plan.Load {
 		readiness.Load = append(readiness.Load, &wire.LoadForecast{
@@ -109,6 +101,25 @@ func (d *depot) buildResult(plan *chargeplan.Plan, kind string) *Result {
 		})
 	}
 	return result
+}
+
+// qualifyState makes a state unknown that rests on a missing report. It reports whether v is as in GetUnconfirmedVehicles.
+// unidentifiedIndex is that of a stay whose vehicle is not reported yet, or -1.
+func (d *depot) qualifyState(v *wire.VehicleReadiness, s *stay, unidentifiedIndex int) (isUnconfirmed bool) {
+	if v.State == StateShort && s.isDoubtful {
+		setUnknown(v, "it is not plugged in, and its last session may have been for an earlier departure")
+	}
+	switch {
+	case s.charger != noCharger && d.mayReconnect(s.charger) && v.State != StateReady && (v.State != StateOnTrack || !s.isPlugged):
+		setUnknown(v, fmt.Sprintf("charger %q does not answer", d.Layout.Chargers[s.charger].ID))
+		return true
+	case unidentifiedIndex >= 0 && !s.isPlugged && !s.hasLeft && v.VehicleId != "" && s.arrival <= d.Now:
+		if v.State == StateShort {
+			setUnknown(v, fmt.Sprintf("it may be at charger %q, which has not reported its vehicle", d.Layout.Chargers[d.stays[unidentifiedIndex].charger].ID))
+		}
+		return true
+	}
+	return d.isUnconfirmed(s)
 }
 
 // isUnconfirmed reports whether only a demand shows the stay, since its charger has yet to list its vehicles to this owner.
@@ -160,19 +171,27 @@ func setShort(v *wire.VehicleReadiness, shortfallWh int64, reason string) {
 	v.State, v.ShortfallWh, v.ShortfallReason, v.ExpectedWh = StateShort, shortfallWh, reason, v.NeededWh-shortfallWh
 }
 
+func setUnknown(v *wire.VehicleReadiness, problem string) {
+	v.State, v.Problem, v.ShortfallWh, v.ShortfallReason, v.ExpectedWh, v.FinishUnixMicros = StateUnknown, problem, 0, "", v.DeliveredWh, 0
+}
+
 // addFinalState is for a vehicle that will draw nothing more unless somebody acts.
 func addFinalState(v *wire.VehicleReadiness, s *stay) {
 	reason := shortfallStopped
 	if s.isFaulted {
 		reason = shortfallFault
 	}
-	switch missingWh := v.NeededWh - v.DeliveredWh; {
-	case s.isFull() || v.NeededWh > 0 && missingWh <= s.getToleranceWh():
+	switch fullness := s.getFullness(); {
+	case fullness == full:
 		v.State = StateReady
+	case s.problem != "":
+		setUnknown(v, s.problem)
+	case fullness == possiblyFull:
+		setUnknown(v, "the vehicle has stopped below its need, and nothing shows whether it is full")
 	case v.NeededWh == 0 || s.leavesAt == 0:
 		v.State, v.Problem = StateUnknown, "the vehicle draws no current, and its need or its departure is unknown"
 	default:
-		setShort(v, missingWh, reason)
+		setShort(v, v.NeededWh-v.DeliveredWh, reason)
 	}
 }
 
@@ -182,10 +201,8 @@ func (d *depot) addForecast(v *wire.VehicleReadiness, s *stay, g *group, planned
 	missingWh, shortfallWh := v.NeededWh-v.DeliveredWh, g.getShortfallWh(s, planned)
 	isOverdue := !s.isPlugged && s.arrival <= d.Now
 	switch {
-	case s.isPlugged && s.hasStopped:
+	case s.isPlugged && s.hasStopped, s.isFaulted, s.getFullness() != notFull:
 		addFinalState(v, s)
-	case s.isPlugged && s.isFull():
-		v.State = StateReady
 	case s.leavesAt == 0:
 		v.State, v.Problem = StateUnknown, "no departure is known"
 	case v.NeededWh == 0 && s.targetPercent > 0:
@@ -200,6 +217,10 @@ func (d *depot) addForecast(v *wire.VehicleReadiness, s *stay, g *group, planned
 		setShort(v, missingWh, shortfallNotPlugged)
 	case planned.Problem != "" || v.NeededWh == 0:
 		v.State, v.Problem = StateUnknown, cmp.Or(planned.Problem, "the needed energy is unknown")
+	case shortfallWh <= s.getToleranceWh() && s.needsFastCharger:
+		setUnknown(v, "it has no charger yet, and some of the free ones are too slow for it")
+	case shortfallWh <= s.getToleranceWh() && (planned.IsShed || shortfallWh > 0 && planned.ShortfallReason == chargeplan.ShortfallCapacity):
+		setUnknown(v, "it has its need only if the other vehicles take no more than forecast")
 	case shortfallWh <= s.getToleranceWh():
 		v.State, v.ExpectedWh = StateOnTrack, v.NeededWh-shortfallWh
 	case isOverdue && planned.ShortfallReason == chargeplan.ShortfallTime:

@@ -25,7 +25,7 @@ func TestStateOfAVehicleThatNeedsFourHours(t *testing.T) {
 		return func(f *fixture) {
 			connector := f.newConnector("")
 			if connector.State, connector.Session.EnergyWh = state, int64(deliveredHours*fullHourWh); len(percent) > 0 {
-				connector.Session.StateOfChargePercent = &percent[0]
+				connector.Session.StateOfChargePercent, connector.Session.StateOfChargeEnergyWh = &percent[0], connector.Session.EnergyWh
 			}
 			f.reportConnectors(0, connector)
 		}
@@ -38,17 +38,20 @@ func TestStateOfAVehicleThatNeedsFourHours(t *testing.T) {
 		prepare  func(*fixture)
 		expected string
 	}{
-		"charging":               {report(charging, 0), "on_track"},
-		"has its need":           {report(charging, 4), "ready"},
-		"stopped near its need":  {report(suspended, 3), "ready"},
-		"stopped early":          {report(suspended, 1), "short by 3.0 h: stopped"},
-		"stopped early but full": {report(suspended, 1, 100), "ready"},
-		"faulted":                {report(faulted, 1), "short by 3.0 h: fault"},
-		"expected":               {func(*fixture) {}, "on_track"},
-		"too late":               {func(f *fixture) { f.hours = 3.75 }, "short by 2.0 h: not_plugged"},
-		"long overdue":           {func(f *fixture) { f.hours = 5 }, "short by 4.0 h: not_plugged"},
-		"past its departure":     {func(f *fixture) { report(charging, 1)(f); f.hours = 6.5 }, "short by 3.0 h: time"},
-		"unreachable at 0 A":     {func(f *fixture) { report(charging, 0)(f); f.chargers[0].IsUncontrolled = true }, "short by 4.0 h: uncontrolled"},
+		"charging":                         {report(charging, 0), "on_track"},
+		"has its need":                     {report(charging, 4), "ready"},
+		"stopped near its need":            {func(f *fixture) { f.reportCharging("", 3.7, suspended) }, "ready"},
+		"stopped well below its need":      {func(f *fixture) { f.reportCharging("", 3, suspended) }, "unknown"},
+		"found stopped near its need":      {report(suspended, 3.7), "unknown"},
+		"stopped at a low state of charge": {report(suspended, 3.7, 50), "short by 0.3 h: stopped"},
+		"stopped early":                    {report(suspended, 1), "short by 3.0 h: stopped"},
+		"stopped early but full":           {report(suspended, 1, 100), "ready"},
+		"faulted":                          {report(faulted, 1), "short by 3.0 h: fault"},
+		"expected":                         {func(*fixture) {}, "on_track"},
+		"too late":                         {func(f *fixture) { f.hours = 3.75 }, "short by 2.0 h: not_plugged"},
+		"long overdue":                     {func(f *fixture) { f.hours = 5 }, "short by 4.0 h: not_plugged"},
+		"past its departure":               {func(f *fixture) { report(charging, 1)(f); f.hours = 6.5 }, "short by 3.0 h: time"},
+		"unreachable at 0 A":               {func(f *fixture) { report(charging, 0)(f); f.chargers[0].IsUncontrolled = true }, "short by 4.0 h: uncontrolled"},
 		"a scheduled cap": {func(f *fixture) {
 			f.scheduled = []*wire.Rule{addCap(&wire.Rule{StartUnixMicros: new(getMicros(1)), EndUnixMicros: new(getMicros(5))})}
 			report(charging, 0)(f)
@@ -135,7 +138,7 @@ func TestCostDefersOnlyWithRoomForTheVacantChargers(t *testing.T) {
 		f.putItem(&wire.PlanningItem{Tariff: &wire.Tariff{
 			BaseMicrosPerKwh: new(int64(100_000)), Prices: []*wire.DatedPrice{{StartUnixMicros: getMicros(0), EndUnixMicros: getMicros(2), MicrosPerKwh: 300_000}},
 		}})
-		f.reportDemand(16, 0)
+		f.reportPower(fullHourWh)
 		readiness := f.computePlan()
 		assert.Equal(t, isDeferred, readiness.Vehicles[0].WaitReason == "price", "%d A", ratingAmps)
 		assert.Equal(t, []any{int32(1), int32(0), false}, []any{readiness.VehicleCount, readiness.ShortCount, readiness.IsInfeasible})

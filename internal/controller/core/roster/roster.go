@@ -11,6 +11,7 @@ package roster
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -60,6 +61,8 @@ type Result struct {
 	Chargers []ChargerResult
 	// Failure has the cause and the stack of a panic, after which the result is that of a simpler method.
 	Failure string
+	// ValidUntil is when time alone changes a vehicle's state, or unit.DistantFuture.
+	ValidUntil unit.Instant
 
 	memory        memory
 	isUnconfirmed map[*wire.VehicleReadiness]bool
@@ -83,6 +86,8 @@ type ChargerResult struct {
 	Vehicles []*wire.VehicleReadiness
 	// ExpectedArrival is that of the next departure that names the charger, or 0.
 	ExpectedArrival unit.StoreTime
+	// IsPowerKnown is set if the plugged vehicles are known to accept their maximum.
+	IsPowerKnown bool
 	// SteadyAmps is that of Planned, or else of the next expected vehicle.
 	SteadyAmps unit.Amps
 }
@@ -99,7 +104,7 @@ func (p *Planner) ComputeResult(input *Input) *Result {
 		result, _ = p.tryMethod(input, true)
 	}
 	if result == nil {
-		result = &Result{Layout: input.Layout, Chargers: make([]ChargerResult, len(input.Chargers)), Readiness: &wire.DepotReadiness{PlanKind: KindPending}}
+		result = &Result{Layout: input.Layout, Chargers: make([]ChargerResult, len(input.Chargers)), ValidUntil: unit.DistantFuture, Readiness: &wire.DepotReadiness{PlanKind: KindPending}}
 	}
 	if result.Failure = failure; failure != "" {
 		result.Readiness.Problem = "the planner has failed; the controller's log has the cause"
@@ -140,7 +145,8 @@ func (p *Planner) computePlan(d *depot, snapshot *chargeplan.Snapshot) *chargepl
 // depot is the work on one Input.
 type depot struct {
 	*Input
-	location *time.Location
+	location   *time.Location
+	departures departureIndex
 	// stays has the plugged vehicles by charger, and then the others by departure.
 	stays []*stay
 	// isOccupied is indexed by charger.
@@ -154,10 +160,16 @@ type depot struct {
 
 func newDepot(input *Input) *depot {
 	d := &depot{Input: input, location: cmp.Or(input.Location, time.UTC), isOccupied: make([]bool, len(input.Chargers))}
+	d.departures = newDepartureIndex(input.Items)
+	d.memory.models = map[vehicleModel]int64{}
+	maps.Copy(d.memory.models, d.getPreviousMemory().models)
 	d.listPluggedStays()
+	d.recallSessions()
 	d.matchDepartures()
-	d.updateMemory()
+	d.recordPluggedSessions()
+	d.recordCompletions()
 	d.listAbsentStays()
+	d.placeExpectedStays()
 	return d
 }
 
@@ -165,6 +177,10 @@ func (d *depot) buildSnapshot() *chargeplan.Snapshot {
 	s := &chargeplan.Snapshot{
 		Now: d.Now, Layout: d.Layout, BaseLoad: d.Policy.BaseLoad, MeasuredBaseLoadWatts: d.MeasuredBaseLoadWatts, PeakWatts: d.PeakWatts,
 		Sessions: d.listSessions(), Completions: d.memory.listCompletions(), Objective: chargeplan.Objective(d.Items.GetSettings().GetObjective()),
+	}
+	s.HeldAmps = make([]unit.Amps, len(d.Chargers))
+	for index := range d.Chargers {
+		s.HeldAmps[index] = d.Chargers[index].HeldAmps
 	}
 	if d.Previous != nil {
 		s.Previous = d.Previous.Plan

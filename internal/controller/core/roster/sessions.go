@@ -2,7 +2,6 @@ package roster
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -15,7 +14,9 @@ type group struct {
 	stays []*stay
 	// These are set for several stays. At watts, the station delivers totalWh by deadline.
 	watts, totalWh int64
-	deadline       unit.StoreTime
+	// divisor is that of getDivisor.
+	divisor  int64
+	deadline unit.StoreTime
 }
 
 // listSessions returns a session for each charger that demands current, and then the expected ones. It sets d.groups.
@@ -44,38 +45,24 @@ func (s *stay) buildSession() chargeplan.Session {
 func (d *depot) buildPluggedSession(g *group) chargeplan.Session {
 	first := g.stays[0]
 	c, config, session := &d.Chargers[first.charger], &d.Layout.Chargers[first.charger], first.buildSession()
-	wattsPerAmp := d.getWattsPerAmp(first.charger)
-	switch {
-	case len(g.stays) > 1:
-		g.watts = max(int64(min(c.Demand.MaxAmps, config.MaxAmps))*wattsPerAmp, 1)
+	if len(g.stays) > 1 {
+		g.watts, g.divisor = max(int64(min(c.Demand.MaxAmps, config.MaxAmps))*chargeplan.GetWattsPerAmp(d.Layout, first.charger), 1), d.getDivisor(first.charger)
 		session = g.mergeStays(d.Now)
-	case first.hasStopped && !session.IsSatisfied:
+	} else if session.ShareCount = max(d.getDivisor(first.charger), 1+first.sharerCount); first.hasStopped && !session.IsSatisfied && !first.isRetryDue {
 		session.Departure = 0 // It may be full or may go on at any time. Either way, its equal share is right.
 	}
 	session.MinAmps, session.MaxAmps = c.Demand.MinAmps, min(c.Demand.MaxAmps, cmp.Or(session.MaxAmps, unit.Unlimited))
-	session.LimitAmps, session.IsUncontrolled, session.CannotResume = c.LimitAmps, c.IsUncontrolled, c.Demand.IsUnresumable
-	if amps := int64(c.getSampleAmps(d.Instant)); amps > 0 && !first.hasStopped {
-		session.MeasuredMilliamps = 1000 * amps
-		watts := c.sumPower()
-		// The power has more digits than the current. It also shows a vehicle that uses fewer phases than its charger has.
-		if milliamps := 1000 * watts / wattsPerAmp; milliamps > 1000*(amps-1) && milliamps < 1000*(amps+1) {
-			session.MeasuredMilliamps, session.PhaseCount = milliamps, bits.OnesCount32(config.PhaseMask)
-		} else if watts > 0 && amps >= int64(config.MinAmps) && len(g.stays) == 1 {
-			session.PhaseCount = int((2*watts + amps*int64(d.Layout.Voltage)) / (2 * amps * int64(d.Layout.Voltage)))
+	session.LimitAmps, session.CannotResume, session.ProvenWatts = c.LimitAmps, c.Demand.IsUnresumable, d.getProvenWatts(first)
+	session.MustNotWait = slices.ContainsFunc(g.stays, func(s *stay) bool { return s.isAwaited })
+	if session.IsUncontrolled = c.IsUncontrolled; c.IsUnreachable {
+		session.ExpiringAmps = max(c.LimitAmps-c.AssuredAmps, 0)
+	}
+	if !first.hasStopped {
+		if d.addMeasurement(&session, len(g.stays)); session.MeasuredMilliamps > 0 && len(g.stays) == 1 {
+			d.recordModel(first, session.WattsPerAmp)
 		}
 	}
 	return session
-}
-
-func (d *depot) getWattsPerAmp(charger int) int64 {
-	return int64(d.Layout.Voltage) * int64(bits.OnesCount32(d.Layout.Chargers[charger].PhaseMask))
-}
-
-func (c *Charger) sumPower() (watts int64) {
-	for _, report := range c.Connectors {
-		watts += int64(report.GetPowerWatts())
-	}
-	return watts
 }
 
 // getRemainingWh returns what the vehicle may still draw. One without a known need may draw any amount.
@@ -91,8 +78,11 @@ func (s *stay) getRemainingWh() int64 {
 }
 
 // getStationWh returns what the station must deliver until s has its need. The station divides its limit equally
-// among the vehicles that draw. sharingCount is the number of those that draw until then.
+// among the vehicles that draw, unless it has a divisor. sharingCount is the number of shares until then.
 func (g *group) getStationWh(s *stay) (energyWh, sharingCount int64) {
+	if g.divisor > 1 {
+		return g.divisor * s.getRemainingWh(), g.divisor
+	}
 	for _, other := range g.stays {
 		if energyWh += min(other.getRemainingWh(), s.getRemainingWh()); other.getRemainingWh() >= s.getRemainingWh() {
 			sharingCount++

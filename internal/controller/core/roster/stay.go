@@ -3,7 +3,9 @@ package roster
 import (
 	"cmp"
 	"strconv"
+	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/planning"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/connectors"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -13,11 +15,9 @@ import (
 const (
 	// maxEnergyWh bounds what a charger reports, so that no product overflows.
 	maxEnergyWh = 1_000_000_000
-	// A vehicle that stops by itself with fullPercent of its declared need is taken to be full.
-	fullPercent = 90
-	// From excessPercent of its declared need on, a vehicle is served last. That is far more than declarations err.
-	excessPercent = 135
-	noCharger     = -1
+	// minOwnStay is the least time from its arrival to a departure that a vehicle sends. Some send a departure in 0 s for none.
+	minOwnStay = 5 * time.Minute
+	noCharger  = -1
 )
 
 // These are the values of wire.VehicleReadiness.Source.
@@ -27,32 +27,58 @@ const (
 	sourceDefault   = "default"
 )
 
-// stay is a vehicle that is plugged in, or a departure without one. A zero value means unknown.
+// stay is a vehicle that is plugged in, a session that has ended, or a departure without a plugged vehicle. A zero value means unknown.
 type stay struct {
 	// id is unique, and the same in successive plans.
 	id string
 	// charger is noCharger for an absent vehicle whose departure names none of the depot's.
 	charger     int
 	connectorID uint32
-	vehicle     *wire.Vehicle
-	// vehicleKey is that of the session, and sessionID its id.
-	vehicleKey []byte
-	sessionID  uint64
-	departure  *wire.Departure
-	source     string
+	// vehicleKey is that of the session, and recognized the registered vehicle that has it. vehicle is that one, or else the departure's.
+	vehicleKey          []byte
+	recognized, vehicle *wire.Vehicle
+	departure           *wire.Departure
+	source              string
 
-	isPlugged, isDemanding, hasStopped, isFaulted bool
+	isPlugged, isDemanding, isFaulted bool
 	// hasLeft is set for an absent vehicle that has been plugged in for this departure.
 	hasLeft bool
-	// arrival is the start of a plugged vehicle's session, and otherwise the expected arrival.
-	arrival, leavesAt unit.StoreTime
+	// isDoubtful is set for an ended session that may have been for an earlier departure, and for an absent vehicle whose last one is.
+	isDoubtful bool
+	// isRetryDue is set for a stopped vehicle that is to be offered current again.
+	isRetryDue bool
+	// arrival is the start of a session, and otherwise the expected arrival. endedAt is the end of a session.
+	arrival, endedAt, leavesAt unit.StoreTime
 
-	declaredWh, deliveredWh, batteryWh int64
-	targetPercent                      int32
-	// chargePercent was reported at the delivered energy chargeSampleWh.
+	declaredWh, batteryWh int64
+	targetPercent         int32
+	maxAmps               unit.Amps
+	sessionState
+
+	// slot is the connector of an expected vehicle, which has it from startsAt on. problem says why an absent vehicle is not planned.
+	slot     *slot
+	startsAt unit.StoreTime
+	problem  string
+	// sharerCount is as in countStationShares.
+	sharerCount int64
+	// isAwaited is set if another vehicle needs the connector. needsFastCharger is set if some chargers that it may use are too slow.
+	isAwaited, needsFastCharger bool
+}
+
+// sessionState is what a session shows of its vehicle. An absent vehicle has that of its last one.
+type sessionState struct {
+	deliveredWh int64
+	// chargePercent was reported at the delivered energy chargeSampleWh. isEarlyCharge is set if the session had hardly any energy then.
 	chargePercent  *int32
 	chargeSampleWh int64
-	maxAmps        unit.Amps
+	isEarlyCharge  bool
+	// These two are the vehicle's own statements.
+	ownNeedWh        int64
+	ownTargetPercent int32
+	// These three are as in a sessionTracker.
+	hasStopped, hasDrawnUntilStop, wasSuspended bool
+	// isUnobserved is set if no plan has seen the session before its end, and lacksConnectors if only a demand has shown it.
+	isUnobserved, lacksConnectors bool
 }
 
 func clampEnergy(energyWh int64) int64 {
@@ -66,13 +92,14 @@ func (d *depot) listPluggedStays() {
 			continue
 		}
 		first := len(d.stays)
-		for _, report := range c.Connectors {
+		for position, report := range c.Connectors {
 			if report.HasVehicle() {
-				d.stays = append(d.stays, d.newConnectorStay(index, report))
+				d.stays = append(d.stays, d.newConnectorStay(index, report, &c.sessions[position]))
 			}
 		}
 		if len(d.stays) == first && c.Demand.MaxAmps > 0 && !c.Demand.IsDoubtful {
 			s := &stay{id: config.ID + "/" + strconv.FormatUint(c.sessionCount, 10), charger: index, isPlugged: true, isDemanding: true}
+			s.lacksConnectors, s.hasStopped = true, c.DrawsNothing
 			if s.deliveredWh = clampEnergy(c.Demand.EnergyWh); c.hasStart {
 				s.arrival = d.convertInstant(c.startedAt)
 			}
@@ -94,25 +121,35 @@ func (d *depot) convertClock(report connectors.Report, clock int64) unit.StoreTi
 	return 0
 }
 
-// newConnectorStay returns a stay with the vehicle's own needs.
-func (d *depot) newConnectorStay(charger int, report connectors.Report) *stay {
-	session, needs := report.Session, report.Session.GetNeeds()
+// newSessionStay returns a stay with what the vehicle has reported in session, which may be nil.
+func (d *depot) newSessionStay(charger int, report connectors.Report, session *chargerpb.Session) *stay {
+	needs, recognized := session.GetNeeds(), d.Items.FindVehicle(session.GetVehicleKey())
 	s := &stay{
 		id:      d.Layout.Chargers[charger].ID + "/" + strconv.Itoa(int(report.Id)) + "/" + strconv.FormatUint(session.GetId(), 10),
-		charger: charger, connectorID: uint32(report.Id), sessionID: session.GetId(), vehicleKey: session.GetVehicleKey(), vehicle: d.Items.FindVehicle(session.GetVehicleKey()),
-		isPlugged: true, hasStopped: hasStopped(report.State), isFaulted: report.State == chargerpb.ConnectorState_CONNECTOR_STATE_FAULTED,
-		arrival: min(d.convertClock(report, session.GetStartedAt()), d.Now), deliveredWh: clampEnergy(session.GetEnergyWh()),
-		declaredWh: clampEnergy(needs.GetEnergyWh()), batteryWh: clampEnergy(needs.GetBatteryCapacityWh()),
+		charger: charger, connectorID: uint32(report.Id), vehicleKey: session.GetVehicleKey(), recognized: recognized, vehicle: recognized,
+		arrival: min(d.convertClock(report, session.GetStartedAt()), d.Now), batteryWh: clampEnergy(needs.GetBatteryCapacityWh()),
 	}
-	demand := d.Chargers[charger].Demand
-	s.isDemanding = demand.MaxAmps > 0 && !demand.IsDoubtful && !s.isFaulted && report.State != chargerpb.ConnectorState_CONNECTOR_STATE_FINISHED
+	if s.deliveredWh = clampEnergy(session.GetEnergyWh()); needs.GetEnergyWh() >= planning.MinEnergyWh {
+		s.ownNeedWh = clampEnergy(needs.GetEnergyWh())
+	}
 	if percent := needs.GetTargetPercent(); percent > 0 && percent <= 100 {
-		s.targetPercent = percent
+		s.ownTargetPercent = percent
 	}
+	s.declaredWh, s.targetPercent = s.ownNeedWh, s.ownTargetPercent
 	if session != nil && session.StateOfChargePercent != nil && *session.StateOfChargePercent >= 0 && *session.StateOfChargePercent <= 100 {
 		s.chargePercent, s.chargeSampleWh = session.StateOfChargePercent, min(clampEnergy(session.StateOfChargeEnergyWh), s.deliveredWh)
+		s.isEarlyCharge = s.chargeSampleWh < planning.MinEnergyWh
 	}
-	if leavesAt := d.convertClock(report, needs.GetDepartureAt()); leavesAt > d.Now.Add(-maxOverstay) {
+	return s
+}
+
+// newConnectorStay returns the stay of a plugged vehicle, with its own needs.
+func (d *depot) newConnectorStay(charger int, report connectors.Report, tracked *sessionTracker) *stay {
+	s, demand := d.newSessionStay(charger, report, report.Session), d.Chargers[charger].Demand
+	s.isPlugged, s.isFaulted = true, isOutOfOrder(report.State)
+	s.hasStopped, s.hasDrawnUntilStop, s.wasSuspended, s.isRetryDue = tracked.hasStopped, tracked.hasDrawn(), tracked.wasSuspended, tracked.isRetryDue(d.Instant)
+	s.isDemanding = demand.MaxAmps > 0 && !demand.IsDoubtful && !s.isFaulted && report.State != chargerpb.ConnectorState_CONNECTOR_STATE_FINISHED
+	if leavesAt := d.convertClock(report, report.Session.GetNeeds().GetDepartureAt()); leavesAt > max(d.Now.Add(-maxOverstay), s.arrival.Add(minOwnStay)) {
 		s.leavesAt, s.source = leavesAt, sourceVehicle
 	}
 	return s
@@ -130,41 +167,4 @@ func (s *stay) applyDeparture(departure *wire.Departure, now unit.StoreTime) {
 
 func (s *stay) applyVehicle() {
 	s.batteryWh, s.maxAmps = cmp.Or(s.batteryWh, s.vehicle.GetBatteryWh()), cmp.Or(s.maxAmps, unit.Amps(s.vehicle.GetMaxAmps()))
-}
-
-// getChargePercent adds the energy since the report, less 10% for losses, since some vehicles report only at the start. It is 0 if unknown.
-func (s *stay) getChargePercent() int32 {
-	if s.chargePercent == nil {
-		return 0
-	}
-	percent := int64(*s.chargePercent)
-	if s.batteryWh > 0 && *s.chargePercent < s.targetPercent { // Only a report can show that the target is reached.
-		percent = min(percent+90*(s.deliveredWh-s.chargeSampleWh)/s.batteryWh, int64(s.targetPercent-1))
-	}
-	return int32(max(percent, 1))
-}
-
-func (s *stay) hasChargeTarget() bool {
-	return s.chargePercent != nil && s.targetPercent > 0
-}
-
-// getNeededWh returns the need of the whole stay, or 0 if that is unknown.
-func (s *stay) getNeededWh() int64 {
-	if s.declaredWh == 0 && s.hasChargeTarget() && s.batteryWh > 0 {
-		return s.deliveredWh + s.batteryWh*int64(max(s.targetPercent-s.getChargePercent(), 0))/100
-	}
-	return s.declaredWh
-}
-
-func (s *stay) hasDelivered(percent int64) bool {
-	return s.declaredWh > 0 && 100*s.deliveredWh >= percent*s.declaredWh
-}
-
-func (s *stay) hasReachedTarget() bool {
-	return s.chargePercent != nil && *s.chargePercent >= cmp.Or(s.targetPercent, 100)
-}
-
-// isSatisfied reports whether the vehicle certainly has enough.
-func (s *stay) isSatisfied() bool {
-	return s.hasReachedTarget() || s.hasDelivered(excessPercent) && !s.hasChargeTarget() || s.hasStopped && s.hasDelivered(fullPercent)
 }

@@ -10,12 +10,6 @@ import (
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
-const (
-	// rampDuration is the time after a change of its limit in which a vehicle's draw says nothing about what it accepts.
-	rampDuration = 30 * time.Second
-	maxSampleAge = 5 * time.Minute
-)
-
 // Charger is what the owner knows of a charger.
 type Charger struct {
 	// Demand is the vehicle's own.
@@ -24,6 +18,13 @@ type Charger struct {
 	// LimitAmps is in force, and IsUncontrolled is set if it cannot be changed.
 	LimitAmps      unit.Amps
 	IsUncontrolled bool
+	// These are for an uncontrolled charger. It offers a vehicle AssuredAmps until its departure, and HeldAmps stay reserved for it.
+	AssuredAmps, HeldAmps unit.Amps
+	IsUnreachable         bool
+	// DrawsNothing is set if the charger's meter has shown that its vehicles leave all of their limit unused.
+	DrawsNothing bool
+	// IsPowerKnown is that of the latest ChargerResult. A measurement then asks for no plan, since each plan may change the order.
+	IsPowerKnown bool
 	// IsFast is set if the charger may use the current that a reading frees.
 	IsFast bool
 	// HasAnswered is set once the charger has answered this owner.
@@ -45,9 +46,18 @@ type Tracker struct {
 	startedAt               unit.Instant
 	hasStart                bool
 
-	// limitAmps has been in force since limitSince. sampleAmps, unless it is 0, was measured under it at sampledAt.
-	limitAmps, sampleAmps unit.Amps
-	limitSince, sampledAt unit.Instant
+	wasUnreachable   bool
+	unreachableSince unit.Instant
+	draw             drawTracker
+	// sessions is indexed like Charger.Connectors.
+	sessions []sessionTracker
+}
+
+// Clone returns a copy that Observe does not change.
+func (t *Tracker) Clone() Tracker {
+	clone := *t
+	clone.sessions = slices.Clone(t.sessions)
+	return clone
 }
 
 // mixHash is a step of FNV-1a on whole words.
@@ -55,11 +65,14 @@ func mixHash(hash, value uint64) uint64 {
 	return (hash ^ value) * 1099511628211
 }
 
-func convertFlag(isSet bool) uint64 {
-	if isSet {
-		return 1
+// packFlags returns a bit for each of flags.
+func packFlags(flags ...bool) (bits uint64) {
+	for _, isSet := range flags {
+		if bits <<= 1; isSet {
+			bits |= 1
+		}
 	}
-	return 0
+	return bits
 }
 
 // Observe follows a change of the charger, and ignores its Tracker. It reports whether a new plan is due.
@@ -71,12 +84,24 @@ func (t *Tracker) Observe(now unit.Instant, c *Charger) (needsPlan bool) {
 	if t.wasDemanding, t.wasVacant = isDemanding, !isDemanding && c.HasAnswered; isDemanding {
 		t.energyWh = c.Demand.EnergyWh
 	}
-	key, details := uint64(0), mixHash(mixHash(uint64(c.Demand.MaxAmps), uint64(c.Demand.MinAmps)), convertFlag(c.Demand.IsDoubtful)<<2|convertFlag(c.Demand.IsUnresumable)<<1|convertFlag(c.IsUncontrolled))
-	for _, report := range c.Connectors {
-		details = mixHash(details, convertFlag(hasStopped(report.State))<<2|convertFlag(report.HasVehicle())<<1|convertFlag(report.State == chargerpb.ConnectorState_CONNECTOR_STATE_FAULTED))
+	if t.wasUnreachable != c.IsUnreachable {
+		t.wasUnreachable, t.unreachableSince = c.IsUnreachable, now
+	}
+	if len(t.sessions) != len(c.Connectors) {
+		t.sessions = make([]sessionTracker, len(c.Connectors))
+	}
+	key, details := uint64(0), mixHash(mixHash(uint64(c.Demand.MaxAmps), uint64(c.Demand.MinAmps)), mixHash(uint64(c.AssuredAmps), uint64(c.HeldAmps)))
+	details = mixHash(details, packFlags(c.Demand.IsDoubtful, c.Demand.IsUnresumable, c.IsUncontrolled, c.DrawsNothing))
+	for index, report := range c.Connectors {
+		tracked := &t.sessions[index]
+		tracked.observeReport(now, report, c)
+		details = mixHash(details, packFlags(tracked.hasStopped, tracked.hasDrawn(), report.HasVehicle(), isOutOfOrder(report.State)))
+		if count := len(report.EndedSessions); count > 0 {
+			details = mixHash(mixHash(details, report.EndedSessions[count-1].GetId()), uint64(report.EndedSessions[count-1].GetEnergyWh()))
+		}
 		if session := report.Session; session != nil {
 			key = mixHash(mixHash(key, uint64(report.Id)), session.Id)
-			details = mixHash(mixHash(details, uint64(len(session.VehicleKey))), convertFlag(session.StateOfChargePercent != nil))
+			details = mixHash(mixHash(details, uint64(len(session.VehicleKey))), packFlags(session.StateOfChargePercent != nil)|tracked.chargeDropCount<<1)
 			details = mixHash(mixHash(details, uint64(session.Needs.GetEnergyWh())), uint64(session.Needs.GetTargetPercent()))
 			details = mixHash(details, uint64(session.Needs.GetDepartureAt()/time.Minute.Microseconds()))
 		}
@@ -84,27 +109,13 @@ func (t *Tracker) Observe(now unit.Instant, c *Charger) (needsPlan bool) {
 	if key == 0 && isDemanding {
 		key = t.sessionCount
 	}
-	if key != t.VehicleKey || c.LimitAmps != t.limitAmps {
-		t.limitAmps, t.limitSince, t.sampleAmps = c.LimitAmps, now, 0
+	if key != t.VehicleKey {
+		t.draw = drawTracker{limitWindow: limitWindow{limitAmps: c.LimitAmps, limitSince: now}}
 	}
+	hasProvenMore := t.draw.observeCharger(now, c)
 	fingerprint := mixHash(details, key)
-	needsPlan, t.VehicleKey, t.fingerprint = fingerprint != t.fingerprint, key, fingerprint
+	needsPlan, t.VehicleKey, t.fingerprint = fingerprint != t.fingerprint || hasProvenMore && !c.IsPowerKnown, key, fingerprint
 	return needsPlan
-}
-
-// RecordSample follows Observe.
-func (t *Tracker) RecordSample(amps unit.Amps, sampledAt unit.Instant) {
-	if sampledAt.Sub(t.limitSince) >= rampDuration {
-		t.sampleAmps, t.sampledAt = amps, sampledAt
-	}
-}
-
-// getSampleAmps returns 0 unless a recent sample shows what the vehicles draw under the limit in force.
-func (c *Charger) getSampleAmps(now unit.Instant) unit.Amps {
-	if c.limitAmps != c.LimitAmps || now.Sub(c.sampledAt) > maxSampleAge {
-		return 0
-	}
-	return c.sampleAmps
 }
 
 // HasOwnDeparture reports whether a vehicle has sent its departure time.
@@ -112,7 +123,7 @@ func HasOwnDeparture(reports connectors.Reports) bool {
 	return slices.ContainsFunc(reports, func(r connectors.Report) bool { return r.Session.GetNeeds().GetDepartureAt() != 0 })
 }
 
-// hasStopped reports whether the vehicle itself has ended or suspended its charging.
-func hasStopped(state chargerpb.ConnectorState) bool {
-	return state == chargerpb.ConnectorState_CONNECTOR_STATE_SUSPENDED_BY_VEHICLE || state == chargerpb.ConnectorState_CONNECTOR_STATE_FINISHED
+// isOutOfOrder reports whether a connector in state cannot charge.
+func isOutOfOrder(state chargerpb.ConnectorState) bool {
+	return state == chargerpb.ConnectorState_CONNECTOR_STATE_FAULTED || state == chargerpb.ConnectorState_CONNECTOR_STATE_UNAVAILABLE
 }

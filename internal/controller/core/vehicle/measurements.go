@@ -37,6 +37,27 @@ type usageWindow struct {
 	peakAmps unit.Amps
 }
 
+// idleWindow covers consecutive readings without a draw, at the session energy energyWh.
+type idleWindow struct {
+	isOpen   bool
+	since    unit.Instant
+	energyWh int64
+}
+
+// recordIdleness sets DrawsNothing. A pause keeps it, because the vehicle would otherwise displace the others again.
+func (v *Vehicle) recordIdleness(m Measurement) {
+	switch {
+	case m.ShowsDraw():
+		v.DrawsNothing, v.idle.isOpen = false, false
+	case !v.IsRunning || m.LimitAmps == 0:
+		v.idle.isOpen = false
+	case !v.idle.isOpen:
+		v.idle.isOpen, v.idle.since = true, m.SampledAt
+	case m.SampledAt.Sub(v.idle.since) >= usageDuration:
+		v.DrawsNothing = true
+	}
+}
+
 // ClearUsage lifts UsageAmps, and forgets the readings so far.
 func (v *Vehicle) ClearUsage() {
 	v.UsageAmps, v.usage, v.sufficientAmps = 0, usageWindow{}, 0
@@ -44,7 +65,7 @@ func (v *Vehicle) ClearUsage() {
 
 // RecordUsage sets or lifts UsageAmps. lowerAmps is the least limit at which the vehicle charges.
 func (v *Vehicle) RecordUsage(m Measurement, lowerAmps unit.Amps) {
-	if v.UsageAmps > 0 && m.Amps >= v.UsageAmps-1 {
+	if v.recordIdleness(m); v.UsageAmps > 0 && m.Amps >= v.UsageAmps-1 {
 		v.UsageAmps = 0
 	}
 	getSufficientAmps := func(drawAmps unit.Amps) unit.Amps { return max(drawAmps+usageMarginAmps, lowerAmps) }

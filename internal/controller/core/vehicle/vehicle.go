@@ -18,6 +18,8 @@ type Vehicle struct {
 	PausedUntil unit.Instant
 	// UsageAmps, unless it is 0, bounds a vehicle that keeps drawing far less than its limit.
 	UsageAmps unit.Amps
+	// DrawsNothing is set for a vehicle that has drawn none of a limit that sufficed, until it draws or its energy changes.
+	DrawsNothing bool
 	// Until PacedUntil, the limit does not rise above GrantedAmps again. A step or an expiry lowers that too.
 	PacedUntil  unit.Instant
 	GrantedAmps unit.Amps
@@ -38,6 +40,7 @@ type Vehicle struct {
 	// sufficientAmps is 0 unless the latest measurement was so far below the limit that the vehicle needs no more than this.
 	sufficientAmps unit.Amps
 	usage          usageWindow
+	idle           idleWindow
 	overdraw       overdrawDetector
 }
 
@@ -103,6 +106,10 @@ func (v *Vehicle) RecordLimit(now unit.Instant, config *layout.Charger, demand a
 	if v.IsRunning = isPlugged && limitAmps >= max(demand.MinAmps, 1) && !v.isWithdrawing; !isPlugged {
 		v.ClearUsage()
 	}
+	if !isPlugged || demand.EnergyWh != v.idle.energyWh {
+		v.DrawsNothing, v.idle = false, idleWindow{energyWh: demand.EnergyWh}
+	}
+	v.idle.isOpen = v.idle.isOpen && v.IsRunning
 	// A vehicle at 0 A could never show that it needs more, so this bound follows a minimum that has risen.
 	if v.UsageAmps > 0 {
 		v.UsageAmps = max(v.UsageAmps, demand.GetLowerAmps(config.MinAmps))
@@ -117,19 +124,21 @@ type DemandLimit struct {
 	Amps unit.Amps
 	// Remaining is 0 for one that does not end by itself.
 	Remaining time.Duration
+	// IsLast is Vehicle.DrawsNothing, which makes the demand doubtful.
+	IsLast bool
 }
 
 // GetDemandLimit returns the lowest bound on the charger's target at now.
 func (v *Vehicle) GetDemandLimit(now unit.Instant) DemandLimit {
 	switch {
 	case now < v.PausedUntil:
-		return DemandLimit{"min_pause", 0, v.PausedUntil.Sub(now)}
+		return DemandLimit{"min_pause", 0, v.PausedUntil.Sub(now), v.DrawsNothing}
 	case now < v.PacedUntil && (v.UsageAmps == 0 || v.GrantedAmps < v.UsageAmps):
-		return DemandLimit{"increase_interval", v.GrantedAmps, v.PacedUntil.Sub(now)}
+		return DemandLimit{"increase_interval", v.GrantedAmps, v.PacedUntil.Sub(now), v.DrawsNothing}
 	case v.UsageAmps > 0:
-		return DemandLimit{Kind: "usage", Amps: v.UsageAmps}
+		return DemandLimit{Kind: "usage", Amps: v.UsageAmps, IsLast: v.DrawsNothing}
 	}
-	return DemandLimit{}
+	return DemandLimit{IsLast: v.DrawsNothing}
 }
 
 // GetDeadline returns when GetDemandLimit next changes by itself.
@@ -149,6 +158,7 @@ func (l DemandLimit) Apply(config *layout.Charger, demand allocator.Demand) allo
 	if demand.MaxAmps == 0 {
 		neededAmps = config.FallbackAmps
 	}
+	demand.IsDoubtful = demand.IsDoubtful || l.IsLast
 	switch {
 	case l.Kind == "":
 	case l.Amps < neededAmps || l.Amps == 0 && demand.MaxAmps > 0:

@@ -1,0 +1,90 @@
+package roster
+
+import (
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/controller/core/connectors"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+const (
+	// minDrawnWh is more than a vehicle takes while it wakes up and stops again.
+	minDrawnWh = 100
+	// A stopped vehicle cannot show at 0 A that it would charge again. It gets its rank back
+	// after firstRetryDelay, and after twice as long each time that it still draws nothing.
+	firstRetryDelay = 30 * time.Minute
+	maxRetryCount   = 5
+	// minChargeDropPercent is more than the noise of a state of charge.
+	minChargeDropPercent = 3
+)
+
+// sessionTracker follows the stops of a connector's present session, which a single report does not show.
+type sessionTracker struct {
+	id        uint64
+	isStarted bool
+	// hasStopped is set from the vehicle's suspension until it charges again. isHidden is set while a limit of 0 A, since hiddenAt, hides that.
+	hasStopped, isHidden bool
+	hiddenAt             unit.Instant
+	retryCount           int
+	// resumedWh is the energy at the end of the latest pause, or at the first report. stoppedWh is that at the latest stop.
+	resumedWh, stoppedWh int64
+	// wasSuspended is set if the latest stop was the vehicle's own, and not only the end of its transaction.
+	wasSuspended bool
+	// isStoppedAtZero is set while the stop may be only the firmware's report of a pause.
+	isStoppedAtZero bool
+	// chargeDropCount counts the corrections of the state of charge below highestPercent.
+	highestPercent  int32
+	chargeDropCount uint64
+}
+
+func (t *sessionTracker) observeReport(now unit.Instant, report connectors.Report, c *Charger) {
+	energyWh := report.Session.GetEnergyWh()
+	if !t.isStarted || t.id != report.Session.GetId() || !report.HasVehicle() {
+		*t = sessionTracker{id: report.Session.GetId(), isStarted: true, resumedWh: energyWh}
+	}
+	isPaused := report.State == chargerpb.ConnectorState_CONNECTOR_STATE_SUSPENDED_BY_CHARGER || c.DrawsNothing && c.LimitAmps == 0
+	isSuspended := report.State == chargerpb.ConnectorState_CONNECTOR_STATE_SUSPENDED_BY_VEHICLE
+	switch isCharging := report.State == chargerpb.ConnectorState_CONNECTOR_STATE_CHARGING; {
+	case isPaused && t.hasStopped && !t.isStoppedAtZero:
+		if !t.isHidden {
+			t.isHidden, t.hiddenAt = true, now
+		}
+	case isPaused:
+		t.hasStopped, t.resumedWh = false, energyWh
+	case isSuspended || report.State == chargerpb.ConnectorState_CONNECTOR_STATE_FINISHED || isCharging && c.DrawsNothing:
+		if !t.hasStopped {
+			t.wasSuspended, t.isStoppedAtZero = false, c.LimitAmps == 0
+		}
+		if t.isStoppedAtZero = t.isStoppedAtZero && c.LimitAmps == 0; t.isStoppedAtZero {
+			t.resumedWh = energyWh
+		}
+		t.wasSuspended = t.wasSuspended || isSuspended
+		t.endHiding()
+		t.hasStopped, t.stoppedWh = true, energyWh
+	case isCharging:
+		t.endHiding()
+		t.hasStopped = false
+	}
+	if session := report.Session; session != nil && session.StateOfChargePercent != nil {
+		if *session.StateOfChargePercent <= t.highestPercent-minChargeDropPercent {
+			t.highestPercent, t.chargeDropCount = 0, t.chargeDropCount+1
+		}
+		t.highestPercent = max(t.highestPercent, *session.StateOfChargePercent)
+	}
+}
+
+func (t *sessionTracker) endHiding() {
+	if t.isHidden {
+		t.isHidden, t.retryCount = false, min(t.retryCount+1, maxRetryCount)
+	}
+}
+
+// hasDrawn reports whether this owner has seen the vehicle draw between its latest pause and its stop. Some vehicles sleep through the end of a pause.
+func (t *sessionTracker) hasDrawn() bool {
+	return t.hasStopped && t.stoppedWh-t.resumedWh >= minDrawnWh
+}
+
+func (t *sessionTracker) isRetryDue(now unit.Instant) bool {
+	return t.isHidden && now.Sub(t.hiddenAt) >= firstRetryDelay<<t.retryCount
+}
