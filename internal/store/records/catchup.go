@@ -108,7 +108,7 @@ func (g *group) copyDatabase(sender string) error {
 		return err
 	}
 	position, err := stageDatabase(g.machine.engine, g.machine.groupPath, func(staged *database) (*wire.RecordPosition, error) {
-		return staged.loadExport(&chunkReader{chunks: chunks, checkSpace: g.disk.checkSpace})
+		return staged.loadExport(&chunkReader{chunks: chunks, checkSpace: g.disk.checkSpace, pace: g.yieldToControlLog})
 	})
 	if err != nil {
 		return err
@@ -124,6 +124,7 @@ func (g *group) copyDatabase(sender string) error {
 type chunkReader struct {
 	chunks     rpc.Records_ExportClient
 	checkSpace func() error
+	pace       func(ctx context.Context, sizeBytes int)
 	unread     []byte
 }
 
@@ -134,6 +135,7 @@ func (r *chunkReader) Read(buffer []byte) (int, error) {
 			return 0, err
 		}
 		r.unread = chunk.Data
+		r.pace(r.chunks.Context(), len(chunk.Data))
 	}
 	count := copy(buffer, r.unread)
 	r.unread = r.unread[count:]

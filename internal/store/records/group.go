@@ -134,6 +134,7 @@ func (g *group) buildReplicaConfig(groupPath string) replica.Config {
 				return raftrpc.NewRecordRaftClient(connection)
 			},
 			IsDiskFull:      func() bool { return g.disk.checkSpace() != nil },
+			PaceReceiver:    g.yieldToControlLog,
 			PrepareSnapshot: g.prepareSnapshot,
 		},
 	}

@@ -24,6 +24,8 @@ type Group struct {
 	// IsDiskFull decides when a leader hands over to a member with room. If it is nil, the replica keeps
 	// the disk space of its next snapshot allocated, and the disk is full without room beside that.
 	IsDiskFull func() bool
+	// PaceReceiver, if set, follows each envelope of sizeBytes from a peer. The peer's stream is not read until it returns.
+	PaceReceiver func(ctx context.Context, sizeBytes int)
 	// PrepareSnapshot, if set, gets the state in each snapshot from a peer before that is stored, on any goroutine. An
 	// error refuses the snapshot. A state machine that keeps its state on disk fetches it here, and must return within 30 s.
 	PrepareSnapshot func(ctx context.Context, sender string, state io.Reader) error

@@ -48,6 +48,9 @@ func (s *service) SendMessages(stream raftrpc.Raft_SendMessagesServer) error {
 			if err := r.receive(from, envelope, messages); err != nil {
 				return err
 			}
+			if pace := r.config.Group.PaceReceiver; pace != nil {
+				pace(stream.Context(), envelope.SizeVT())
+			}
 		}
 	})
 }

@@ -24,8 +24,8 @@ type Status struct {
 	Term         uint64
 	CommitIndex  uint64
 	AppliedIndex uint64
-	// Lag is as in MemberStatus.
-	Lag time.Duration
+	// Lag is as in MemberStatus. LogLag counts only the entries that have not arrived.
+	Lag, LogLag time.Duration
 	// IsApplying is set while the state machine works on committed entries that it lacks.
 	IsApplying bool
 	// Problem is empty if the node is a voter that knows a leader and has caught up,
@@ -91,6 +91,7 @@ func (n *Node) GetStatus() Status {
 		CommitIndex:           n.log.hardState.GetCommit(),
 		AppliedIndex:          n.applier.appliedIndex,
 		Lag:                   n.getApplyPosition(n.config.Name).lag,
+		LogLag:                n.lags.getLag(n.log.getLast().GetIndex(), n.now),
 		IsApplying:            n.isBehindIndex(n.log.hardState.GetCommit()),
 		ChecksumMismatchCount: n.checksums.mismatchCount,
 		GapCount:              n.clock.gapCount,

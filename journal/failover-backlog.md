@@ -1,0 +1,66 @@
+# A failover that waits for no backlog
+
+## The problem
+
+A commit waits for the fastest majority, so nothing bounded the lag of the other follower. With the third zone 70 ms away and 1% loss, it fell behind for as long as the peak lasted, while status said healthy.
+The next leader needs that follower's log, so the leader's death stopped all writes for 31 s and expired 3,000 leases. Behind 4 Mbit/s, nothing was saved within 100 s, in 34 terms.
+
+All runs are single ones, with 1,800 or 3,000 chargers at 5,000 changes/s, on four cores of a shared machine, and with every process and the packet relay on them.
+
+## Whose lag matters
+
+A successor needs the logs of a majority without the leader, but only its own state. So one slow state machine of three limits nothing: the [election](slow-stores.md) prefers the other follower.
+Its unapplied entries stay in its memory, so it has a looser bound of 10 s. A follower that refused appends instead would be useless in just the failover that needs its log.
+
+A lag is the age of the oldest entry that the fastest state machine has applied and this member lacks. Every member keeps that history, so a new leader has it at once, and an entry that takes all members long causes no lag.
+The round trip and two write latencies are subtracted, since a lower rate would not shorten them.
+
+## Admission
+
+| Option | Verdict |
+|---|---|
+| Close the routine lanes while the lag exceeds its bound | Not built. One slow follower stops all operators. And the lanes' queues, 2 MB each, enter the log at once when they reopen, with an age of 0 |
+| The throttle for lagging controllers, at 64 kB/s with a doubling recovery | Not built. The follower here takes 70% of the load, and the throttle would swing between 12% and all of it |
+| The socket's room, for all voters | Not built. It sees neither a slow CPU nor a backlog that Raft has not queued yet |
+| **Credit from the follower's progress** | Chosen. Each byte that it takes earns 0.8 bytes while it is over the bound, and 1.25 below. A follower that catches up faster than the log grows thus limits nothing, and no rate has to be estimated |
+
+The limit starts only at a follower's progress, and ends 1.5 s after the last. A frozen follower, a hung disk or a one-way cut would otherwise cost the operators their writes for no gain.
+Each routine lane keeps 32 kB/s without credit.
+
+In the record log, only the stores' batches of audit entries and cap records wait. They have a queue that [holds routine writes back](fact-queues.md). The controllers' reports have none, and a late failover is better than a lost record.
+A control follower also sent those batches when its own record replica was stale. They failed their conditions, but only after they had lengthened the log that it lacked.
+
+| Third zone | Before: safety write after the leader's death; expired leases | After | Changes/s saved meanwhile |
+|---|---|---|---|
+| 70 ms, 1% loss | 31.2 s; 3,000 | 0.62 s; 0 | 5,000 before, and 4,100 after |
+| 4 Mbit/s, 30 ms of queue | Over 100 s; 1,863 | 0.63 s; 0 | About 3,400 after, with the link 98% busy |
+
+The lag stayed between 0.2 and 0.5 s behind the rate limit, and between 0.2 and 0.9 s with random loss.
+
+## The catch-up
+
+The code had three ways to waste the link. We did not measure the share of each.
+
+- Raft repeats a probe of 1 MB after each answer to a heartbeat. A repetition now has no entries.
+- Each term queued up to 16 MB behind those of the ended terms, which the follower then refused. They are now dropped from the queue.
+- Each term started another snapshot transfer, on a connection of its own, and one that arrived after its term was ignored. A snapshot has only committed entries, so the follower now installs it as the current leader's. While it arrives, the follower says so, and no leader starts another.
+
+A store that was down for 30 s returns behind 4 Mbit/s, and the leader dies 3 s later. That is two faults, and the backlog is unavoidable:
+
+| With | First safety write | New terms | Expired leases |
+|---|---|---|---|
+| None of these changes | 22.7 s | 1 | 124 |
+| The three above, but with probes cut to 32 kB | 25.4 s | 5 | 377 |
+| A longer quorum check | 25.1 s | 1 | 231 |
+| The record group yields | 17.0 and 15.0 s | 1 | 0 |
+
+So the first changes gain nothing here. Whether lost heartbeats depose the leader varies from run to run, and now costs little. Half of the link carried the record log.
+
+- **The quorum check.** A leader waits 2 s for a follower that was behind at its last answer, if there is no majority without it. Any other leader would need the same catch-up. Counting a transfer's progress as contact would keep a leader that hears nothing.
+- **Yielding.** A member whose control log is over 1 s behind reads the record log and the record database at 32 kB/s. The receiver decides, so that works with a leader of v0.5.0, and when the groups have different leaders.
+
+## What remains
+
+- A follower that cannot take even the minimum rate and the controllers' writes still falls behind. Status and the alert show it.
+- A follower that needs a snapshot limits nothing, since no rate would shorten that transfer.
+- A leader of v0.5.0 bounds no lag.
