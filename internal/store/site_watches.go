@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/planning"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -75,6 +76,13 @@ func (c recordControl) LocateCharger(chargerID, depotID string) (isInDepot, isEl
 	c.machine.mutex.RLock()
 	defer c.machine.mutex.RUnlock()
 	return c.machine.state.LocateCharger(chargerID, depotID)
+}
+
+// GetTariffs implements records.Control.
+func (c recordControl) GetTariffs(depotID string) *planning.Depot {
+	c.machine.mutex.RLock()
+	defer c.machine.mutex.RUnlock()
+	return c.machine.state.GetTariffs(depotID)
 }
 
 // GetPosition implements records.Control.

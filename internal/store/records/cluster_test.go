@@ -23,6 +23,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/planning"
 	"github.com/veltra-depots/ampgrant/internal/common/node/nodetest"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/pki/pkitest"
@@ -149,6 +150,10 @@ func (*member) AuthorizeAdmin(context.Context, *wire.Caller) error {
 }
 
 // LocateCharger takes the part of chargerID before a hyphen for its depot.
+func (*member) GetTariffs(string) *planning.Depot {
+	return nil
+}
+
 func (m *member) LocateCharger(chargerID, depotID string) (isInDepot, isElsewhere bool) {
 	prefix, _, hasDepot := strings.Cut(chargerID, "-")
 	return hasDepot && prefix == depotID, hasDepot && prefix != depotID

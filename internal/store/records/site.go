@@ -11,6 +11,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/planning"
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -61,7 +63,10 @@ func confineSiteCommand(control Control, depotID string, command *wire.RecordCom
 			}
 			return isElsewhere
 		})
-		return checkSiteReport(control, depotID, energy, energy.UnixMicros)
+		if err := checkSiteReport(control, depotID, energy, energy.UnixMicros); err != nil {
+			return err
+		}
+		return repriceSiteReport(control, energy)
 	}
 	if events := command.GetEvents(); events != nil {
 		latestMicros := events.UnixMicros
@@ -75,6 +80,23 @@ func confineSiteCommand(control Control, depotID string, command *wire.RecordCom
 		return checkSiteReport(control, depotID, events, latestMicros)
 	}
 	return errors.New("a site may send only billing commands with a claim, and reports")
+}
+
+// repriceSiteReport applies the tariffs that an offline site has not heard of, as far back as the control state has them.
+func repriceSiteReport(control Control, report *wire.EnergyReport) error {
+	if len(report.Connectors)+len(report.MovedConnectors) == 0 {
+		return nil
+	}
+	tariffs := control.GetTariffs(report.DepotId)
+	if tariffs == nil {
+		return nil
+	}
+	location, err := topology.LoadLocation(report.Context.TimeZone)
+	if err == nil {
+		_, unixMicros := control.GetPosition()
+		tariffs.ReplacePrices(report, unixMicros-planning.LatePriceDuration.Microseconds(), location)
+	}
+	return err
 }
 
 // errSiteAhead may come from a member whose control state lags, so the site repeats its report.

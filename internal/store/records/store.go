@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/planning"
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
@@ -57,6 +58,8 @@ type Control interface {
 	IsRemoved(depotID, chargerID string, epoch uint64, unixMicros int64) bool
 	// ListRuleEnds is state.State.ListRuleEnds of the local state.
 	ListRuleEnds(tier string, after *wire.RuleEndPosition) *wire.RuleEnds
+	// GetTariffs is state.State.GetTariffs of the local state.
+	GetTariffs(depotID string) *planning.Depot
 	// GetPosition returns the revision of the local state, and the time.
 	GetPosition() (revision uint64, unixMicros int64)
 }

@@ -3,7 +3,6 @@ package planning
 import (
 	"cmp"
 	"sync"
-	"time"
 
 	"github.com/tidwall/btree"
 
@@ -174,17 +173,6 @@ func (d *Depot) GetTariff() *wire.Tariff {
 		return nil
 	}
 	return d.tariff
-}
-
-// LatePriceDuration is how late energy may be reported, and still get a price.
-const LatePriceDuration = 48 * time.Hour
-
-// ListFormerTariffs is valid for at least the last LatePriceDuration.
-func (d *Depot) ListFormerTariffs() []*wire.FormerTariff {
-	if d == nil {
-		return nil
-	}
-	return d.tariffHistory.GetTariffs()
 }
 
 // EncodeAccountingItems returns an update with the items that price a session and name its vehicle.

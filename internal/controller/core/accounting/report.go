@@ -91,26 +91,12 @@ func (c *Collector) HasBacklog() bool {
 	return c.hasBacklog
 }
 
-// AddPrices gives a report with readings the prices of the last planning.LatePriceDuration, each by the tariff of its time. items may be nil.
+// AddPrices gives a report with readings the prices of the last planning.LatePriceDuration. items may be nil.
 func AddPrices(report *wire.EnergyReport, items *planning.Depot, location *time.Location) {
-	if len(report.Connectors) == 0 {
-		return
+	if len(report.Connectors) > 0 {
+		report.Currency = items.GetTariff().GetCurrency()
+		items.ReplacePrices(report, report.UnixMicros-planning.LatePriceDuration.Microseconds(), location)
 	}
-	report.Currency = items.GetTariff().GetCurrency()
-	start := report.UnixMicros - planning.LatePriceDuration.Microseconds()
-	addTariff := func(tariff *wire.Tariff, end int64) {
-		for _, price := range planning.ListPrices(tariff, time.UnixMicro(start), time.UnixMicro(end), location) {
-			added := &wire.EnergyPrice{Start: price.Start.UnixMicro(), End: price.End.UnixMicro(), PricePerKwh: float64(price.MicrosPerKWh) / 1e6}
-			if report.Prices = append(report.Prices, added); tariff.Currency != report.Currency {
-				added.Currency = tariff.Currency
-			}
-		}
-		start = max(start, end)
-	}
-	for _, former := range items.ListFormerTariffs() {
-		addTariff(former.Tariff, min(former.EndUnixMicros, report.UnixMicros))
-	}
-	addTariff(items.GetTariff(), report.UnixMicros)
 }
 
 // takeReadings takes the queued readings, and with includesLatest also the newest of each running session.

@@ -81,3 +81,12 @@ func limitHistory(history []*wire.FormerTariff) []*wire.FormerTariff {
 	}
 	return history
 }
+
+// GetTariffs returns a depot with only its present and former tariffs, or nil if the table has no history of them.
+func (t *Table) GetTariffs(depotID string) *planning.Depot {
+	history := t.GetItem(planning.KindTariffHistory, depotID)
+	if history == nil {
+		return nil
+	}
+	return (*planning.Depot)(nil).Apply(&wire.PlanningUpdate{PutItems: []*wire.PlanningItem{history, t.GetItem(planning.KindTariff, depotID)}})
+}

@@ -99,6 +99,11 @@ func (s *State) readPlanningItems(caller *wire.Token, filter *wire.PlanningFilte
 	return s.planning.ListItems(request, filter, getPageSize(filter.Limit), s.isQueryCanceled)
 }
 
+// GetTariffs is plandata.Table.GetTariffs. It is read-only.
+func (s *State) GetTariffs(depotID string) *planning.Depot {
+	return s.planning.GetTariffs(depotID)
+}
+
 func isAboutPlanning(read *wire.Read) bool {
 	return read.GetPlanning() != nil || read.GetDryRun().GetPlanning() != nil
 }
