@@ -85,7 +85,7 @@ var mutations = []mutation{
 		{progressFile, "p.IsConnected = false", "p.IsConnected = false; p.Authority.AcceptReboot(p.heardAt, authority.Report{})"},
 	}},
 	{"S4 expiry releases the fallback", []edit{
-		{ledgerFile, "e.FallbackAmps, false, hasLostLease || !e.isSuperseded()", "0, false, true; e.FallbackAmps = 0"},
+		{ledgerFile, "e.IsEstimate = e.FallbackAmps, false", "e.IsEstimate = 0, false; e.FallbackAmps = 0"},
 	}},
 	{"S4 current is released before the vehicle has settled", []edit{
 		{ledgerFile, "return now.Add(settle)", "return now"},

@@ -143,16 +143,16 @@ func (a *Authority) IsAdvanceDue() bool {
 }
 
 // Advance follows the changes of the policy and the clock. It returns the chargers whose exposure
-// fell, and how many of them lost a lease. Issue fails while it is due, because a grant below an
+// fell. Issue fails while it is due, because a grant below an
 // expired limit would pass for a cut (S5).
-func (a *Authority) Advance(now unit.Instant) (lowered []int, expiryCount int) {
+func (a *Authority) Advance(now unit.Instant) (lowered []int) {
 	a.caps.raised = append(a.caps.raised, a.ledger.FollowStepBack(now)...)
-	lowered, expiryCount = a.ledger.Advance(now)
+	lowered = a.ledger.Advance(now)
 	for _, index := range lowered {
 		a.chargers[index].followReleasedSteps()
 	}
 	a.caps.advancedAt = a.clock.GetConfirmedAt()
 	a.updatePendingCaps(now)
 	a.followJumps()
-	return lowered, expiryCount
+	return lowered
 }

@@ -124,6 +124,7 @@ type Depot struct {
 
 	roundTrips    roundTrips
 	firstRenewals firstRenewals
+	expiries      leaseExpiries
 }
 
 // GetJitter returns a pseudorandom value below spread. It is the same in every replay.

@@ -115,6 +115,7 @@ func (n *native) readLimits(now unit.Instant, route Route, status *chargerpb.Sta
 	hasOwnEpoch := unit.Epoch(status.Epoch) == a.GetEpoch()
 	switch isFenced := a.IsFenced(); {
 	case !isFenced && hasOwnEpoch:
+		n.inheritLease(now, status, status.LimitAmps <= status.FallbackAmps)
 		n.acceptFence(now)
 		n.inheritedSteps, n.hasUnlistedSteps = readInheritedSteps(a, status), status.SupportsSteps && !status.ListsSteps
 		a.RecordReportedShare(readShare(status))
@@ -122,6 +123,7 @@ func (n *native) readLimits(now unit.Instant, route Route, status *chargerpb.Sta
 		n.isResendDue = n.isResendDue || !n.IsAwaiting()
 		return needsService || n.isResendDue
 	case hasRebooted:
+		n.leaseEndsAt = unit.DistantFuture
 		n.inheritedSteps, n.hasUnlistedSteps = nil, false // Its fallback is at most the lowest of them.
 		n.adoptReport(a.AcceptReboot(now, n.Reported))
 		n.needsGrant = true
@@ -129,11 +131,24 @@ func (n *native) readLimits(now unit.Instant, route Route, status *chargerpb.Sta
 		n.adoptReport(a.AcceptShare(now, n.Reported))
 		n.needsGrant = true
 	case hasOwnEpoch:
+		n.followLease(now, status)
 		return n.acceptAcknowledgement(now, unit.Sequence(status.Sequence), unit.Amps(status.LimitAmps)) || needsService
 	default:
 		return needsService
 	}
 	return true
+}
+
+// followLease precedes the acceptance of an acknowledgement.
+func (n *native) followLease(now unit.Instant, status *chargerpb.Status) {
+	sequence, grant := unit.Sequence(status.Sequence), n.frame.GetGrant()
+	switch n.CheckLease(now); {
+	case sequence <= n.acknowledgedSequence:
+	case sequence == n.lease.sequence && grant != nil:
+		n.recordLease(now, status, grant.ExpiresAt)
+	default: // The end of a superseded grant is not kept.
+		n.recordLease(now, status, status.Clock+nativeHold.Microseconds())
+	}
 }
 
 func isWellFormed(status *chargerpb.Status) bool {

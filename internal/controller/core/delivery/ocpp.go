@@ -294,6 +294,14 @@ func (o *ocpp) readAcceptance(now unit.Instant) {
 	}
 	o.acceptedUntil = now.Add(time.Duration(status.Ocpp.ExpiresAt-status.Clock) * time.Microsecond)
 	if status.Epoch != o.accepted.GetEpoch() || status.Sequence != o.accepted.GetSequence() {
+		if o.accepted == nil && !isOwn {
+			o.inheritLease(now, status, o.acceptedUntil <= now)
+		} else if o.accepted != nil {
+			o.CheckLease(now)
+		}
+		if o.acceptedUntil > now {
+			o.recordLease(now, status, status.Ocpp.ExpiresAt)
+		}
 		o.accepted = status
 		o.RuleVersion = unit.Revision(status.RuleVersion)
 		if isOwn {

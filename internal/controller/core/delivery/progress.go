@@ -92,6 +92,8 @@ type Progress struct {
 	// usualAnswerTime is the shorter of the last two, because a single one may include an outage.
 	usualAnswerTime time.Duration
 	heardAt         unit.Instant
+	// leaseEndsAt is when the limit in force falls to a lower fallback, or unit.DistantFuture. Only a metric depends on it.
+	leaseEndsAt unit.Instant
 	// repliedAt is the arrival of the latest Status that was not periodic. A charger with a dead downlink still sends those that are.
 	repliedAt unit.Instant
 	early     earlySteps
@@ -129,9 +131,12 @@ type outstanding struct {
 func newProgress(depot *Depot, now unit.Instant, index int, charger *authority.Charger) Progress {
 	stored := charger.GetGoal()
 	p := Progress{Index: index, Authority: charger, state: Silent, Demand: stored.Demand, GrantedAmps: stored.TargetAmps, depot: depot, heardAt: now, repliedAt: unit.DistantPast}
-	p.ReportedUntil = unit.DistantFuture
+	p.ReportedUntil, p.leaseEndsAt = unit.DistantFuture, unit.DistantFuture
 	p.stopAwaiting()
 	if stored.IsResponsive {
+		if stored.TargetAmps > 0 {
+			p.leaseEndsAt = now.Add(nativeHold)
+		}
 		p.mayBeSlow = stored.Demand.MaxAmps > 0 && stored.TargetAmps == 0
 		// The charger keeps its share while it has time to reach this owner, so a takeover changes no target.
 		p.state = Awaiting

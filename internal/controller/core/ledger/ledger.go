@@ -217,20 +217,20 @@ func (l *Ledger) FollowStepBack(now unit.Instant) (raised []int32) {
 
 // Advance shrinks or releases the reservations whose time had come at the latest confirmation.
 // It does not go by now, because a successor may have renewed a lease since (S6). It returns
-// the chargers whose exposure fell, and how many of them lost a lease.
-func (l *Ledger) Advance(now unit.Instant) (lowered []int, expiryCount int) {
+// the chargers whose exposure fell.
+func (l *Ledger) Advance(now unit.Instant) (lowered []int) {
 	defer func() { l.advancedAt = l.clock.GetConfirmedAt() }()
 	if !l.IsAdvanceDue() {
-		return nil, 0
+		return nil
 	}
 	l.nextRelease, l.nextNominal = unit.DistantFuture, math.MaxInt64
 	confirmedAt := l.clock.GetConfirmedAt()
 	for charger, previous := range l.accounts {
-		account, hasLostLease := &l.accounts[charger], false
+		account := &l.accounts[charger]
 		for index := range account.entries {
 			e := &account.entries[index]
 			if e.TakeSteps(Breakpoint{}, confirmedAt); e.HeldUntil <= confirmedAt && e.LimitAmps > e.FallbackAmps {
-				e.LimitAmps, e.IsEstimate, hasLostLease = e.FallbackAmps, false, hasLostLease || !e.isSuperseded()
+				e.LimitAmps, e.IsEstimate = e.FallbackAmps, false
 			}
 		}
 		l.releaseSettled(now, charger, confirmedAt)
@@ -238,12 +238,10 @@ func (l *Ledger) Advance(now unit.Instant) (lowered []int, expiryCount int) {
 		// A floor hides the release from the exposure, but not from the record.
 		mayHaveNewRecord := (previous.hasSteps || previous.floorAmps > 0) && len(account.entries) < len(previous.entries)
 		if mayHaveNewRecord || account.exposureAmps < previous.exposureAmps || account.fallbackAmps < previous.fallbackAmps || account.steppedAmps < previous.steppedAmps {
-			if lowered = append(lowered, charger); hasLostLease {
-				expiryCount++
-			}
+			lowered = append(lowered, charger)
 		}
 	}
-	return lowered, expiryCount
+	return lowered
 }
 
 // updateAccount derives the charger's currents and its part of the sums from its reservations.

@@ -55,6 +55,7 @@ type fixture struct {
 	// droppedReport is the latest dropped write with a report.
 	droppedReport *wire.DepotWrite
 	writeCount    int
+	expiryCount   int
 	deliveries    []delivery.Delivery
 	// planInput is the latest that awaits finishPlan.
 	planInput *roster.Input
@@ -210,6 +211,7 @@ func (f *fixture) stepServers() {
 	if output.Failure != nil {
 		f.t.Fatalf("%s\n%s", output.Failure.Message, output.Failure.Stack)
 	}
+	f.expiryCount += output.ExpiryCount
 	f.deliveries, f.planInput = append(f.deliveries, output.Deliveries...), cmp.Or(output.PlanInput, f.planInput)
 	for _, sent := range output.Deliveries {
 		f.deliver(f.devices[sent.ChargerID], sent.Frame)

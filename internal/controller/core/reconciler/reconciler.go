@@ -60,7 +60,7 @@ type Output struct {
 	HasPendingSafetyCap bool
 	// UnfencedPercent is the share of the chargers that should answer the first fence of this epoch and have not.
 	UnfencedPercent int
-	// ExpiryCount is the number of chargers whose exposure fell because a lease ended.
+	// ExpiryCount is the number of chargers that have fallen to a lower fallback because a lease ended.
 	ExpiryCount int
 	// PlanInput, if not nil, is to be planned without the depot's lock. HandlePlan takes the result.
 	PlanInput *roster.Input

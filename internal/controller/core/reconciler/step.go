@@ -37,7 +37,8 @@ func (r *Reconciler) step(now unit.Instant) (output Output) {
 	r.watchPassedStarts()
 	hasNewHorizons := r.advanceReadings(now)
 	r.updateEarlyLimits()
-	output.ExpiryCount = r.observeExposures(now)
+	r.observeExposures(now)
+	output.ExpiryCount = r.shared.TakeExpiryCount()
 	hasRisen := r.authority.HasRaisedCounters()
 	r.updateHistory(now)
 
@@ -61,20 +62,20 @@ func (r *Reconciler) step(now unit.Instant) (output Output) {
 }
 
 // observeExposures advances the ledger to now, and updates the demand of each charger whose exposure has fallen.
-func (r *Reconciler) observeExposures(now unit.Instant) (expiryCount int) {
+func (r *Reconciler) observeExposures(now unit.Instant) {
 	if r.hasPlannedDevice {
 		r.endPlanning(now)
 	}
 	presumedSums := r.authority.PresumesSums()
-	lowered, expiryCount := r.authority.Advance(now)
+	lowered := r.authority.Advance(now)
 	// A cap that was only presumed to hold may now need cuts, although no exposure has changed.
 	r.needsAllocation = r.needsAllocation || presumedSums != r.authority.PresumesSums()
 	for _, index := range lowered {
+		r.chargers[index].progress.CheckLease(now)
 		r.observeVehicle(now, index)
 		r.observeProgress(index)
 		r.handleExposureChange(index)
 	}
-	return expiryCount
 }
 
 // updateTargets turns demands and rules into targets. isPassDue is false while passInterval defers the passes over all chargers.
