@@ -171,11 +171,6 @@ var mutations = []mutation{
 		{effectsFile, "depot.LatestRuleUpdate = s.slabs.newUpdate(depot)", `depot.LatestRuleUpdate = s.slabs.newUpdate(depot)
 			s.effects.addDepotUpdate(depot.FormerOwner, &wire.DepotUpdate{DepotId: depot.ID, Epoch: depot.FormerEpoch, Revision: s.revision})`},
 	}},
-	{"S10 restarted controller keeps its epochs", []edit{
-		{controllersFile, "case isRegistration && registered == nil:", `case isRegistration && registered == nil && s.fleet.Controllers[id.Name] != nil:
-			s.fleet.Controllers[id.Name].ID = id
-		case isRegistration && registered == nil:`},
-	}},
 	{"S10 restore reuses epochs", []edit{
 		{generationFile, "s.revision = uint64(unixMicros)", "s.revision++"},
 	}},
@@ -192,12 +187,6 @@ var mutations = []mutation{
 	}},
 	{"S13 charger moves without a drain", []edit{
 		{drainFile, "if !s.fleet.CanReleaseSlot(&slot, &record) {", "if false {"},
-	}},
-	{"S13 draining charger counts only on ids that still exist", []edit{
-		{displacementFile, "ExtendCircuits(nil, slices.Collect(maps.Keys(changed))...)", "ExtendCircuits(nil)"},
-	}},
-	{"S13 draining charger loses its possible circuits at the next edit", []edit{
-		{displacementFile, "slices.Concat(slot.CircuitPath, slot.Displacement.GetCircuitIds())", "slices.Clone(slot.CircuitPath)"},
 	}},
 	{"S13 draining charger does not count in a renamed depot", []edit{
 		{foreignFile, "finder.addForeignSlot(edit, chargerID)", ""},
@@ -227,18 +216,12 @@ var mutations = []mutation{
 		{horizonsFile, "return max(keptAmps, c.getFreeAmps(h))", "if h.Caps != nil { return unit.Unlimited }; return max(keptAmps, c.getFreeAmps(h))"},
 		removeAssertions,
 	}},
-	{"S14 pending rating replaces a secured cap", []edit{
-		{scheduledCapsFile, "\tcase coverage.Circuit != layout.NoCircuit:\n", "\tcase coverage.Circuit != layout.NoCircuit:\n\t\tif unit.Amps(rule.GetMaxAmps()) >= b.layout.Circuits[coverage.Circuit].RatingAmps { return false }\n"},
-	}},
 	{"S14 step ceiling falls before the charger has the step", []edit{
 		{horizonsFile, "amps = max(amps, min(h.Targets[c.index], allowedAmps))", "amps = min(h.Targets[c.index], allowedAmps)"},
 	}},
 	{"S14 earlier cap replaces the step ceilings of a secured one", []edit{
 		{horizonsFile, "append(buffer[:0], written.Steps...)", "buffer[:0]"},
 		{horizonsFile, "range horizons {", "range horizons[:min(len(horizons), 1)] {"},
-	}},
-	{"S14 cap is secured beside a charger that ignores its limits", []edit{
-		{accountFile, "max(a.ceiling.GetAmpsAt(at, unit.DistantPast), a.computeExposure(at, earliest, true))", "a.ceiling.GetAmpsAt(at, min(earliest, unit.DistantPast))"},
 	}},
 	{"S14 grant exceeds the step ceilings", []edit{
 		{grantFile, "append(buffer[:0], c.usable.Steps...)", "buffer[:0]"},

@@ -157,6 +157,23 @@ var directedMutations = []directedMutation{
 	{[]string{"-run", "^TestTemporaryGuardStrandsNoVehicle$"}, mutation{"P4 only a setup removes the temporary guard", []edit{
 		{"internal/gateway/core/ocpp/session.go", "s.stepTemporaryGuard(now)", ""},
 	}}},
+	{selectRegression("lower rating before a secured cap"), mutation{"S14 pending rating replaces a secured cap", []edit{
+		{scheduledCapsFile, "\tcase coverage.Circuit != layout.NoCircuit:\n", "\tcase coverage.Circuit != layout.NoCircuit:\n\t\tif unit.Amps(rule.GetMaxAmps()) >= b.layout.Circuits[coverage.Circuit].RatingAmps { return false }\n"},
+	}}},
+	{selectRegression("scheduled cap after late steps"), mutation{"S18 cap is secured by ceilings that are below the exposure", []edit{
+		{accountFile, "max(a.ceiling.GetAmpsAt(at, unit.DistantPast), a.computeExposure(at, earliest, true))", "a.ceiling.GetAmpsAt(at, min(earliest, unit.DistantPast))"},
+	}}},
+	{selectRegression("removal below a renamed circuit"), mutation{"S13 draining charger counts only on ids that still exist", []edit{
+		{displacementFile, "ExtendCircuits(nil, slices.Collect(maps.Keys(changed))...)", "ExtendCircuits(nil)"},
+	}}},
+	{selectRegression("removal below a renamed circuit"), mutation{"S13 draining charger loses its possible circuits at the next edit", []edit{
+		{displacementFile, "slices.Concat(slot.CircuitPath, slot.Displacement.GetCircuitIds())", "slices.Clone(slot.CircuitPath)"},
+	}}},
+	{selectSequence("scheduled cap across a jump and restarts"), mutation{"S10 restarted controller keeps its epochs", []edit{
+		{controllersFile, "case isRegistration && registered == nil:", `case isRegistration && registered == nil && s.fleet.Controllers[id.Name] != nil:
+			s.fleet.Controllers[id.Name].ID = id
+		case isRegistration && registered == nil:`},
+	}}},
 }
 
 var keepReadingsAfterStart = edit{"internal/store/core/state/schedule.go", "s.endAllReadings()", ""}

@@ -19,6 +19,9 @@ var regressions = map[string]regression{
 	"samples of 0 A during refusals":         {sequence{Features{HasOCPP: true}, (*world).runZeroSamplesDuringRefusals}, PropertyAdmission},
 	"takeover after two meters have stopped": {sequence{Features{HasMeters: true}, (*world).runTakeoverAfterTwoStoppedMeters}, PropertyCaps},
 	"grants after a stall before a start":    {sequence{Features{HasSecondPath: true}, (*world).runGrantsAfterStall}, PropertyCaps},
+	"lower rating before a secured cap":      {sequence{Features{HasSecondPath: true}, (*world).runLowerRatingBeforeSecuredCap}, PropertyCaps},
+	"scheduled cap after late steps":         {sequence{Features{HasSecondPath: true}, (*world).runCapAfterLateSteps}, PropertyCaps},
+	"removal below a renamed circuit":        {sequence{Features{HasSecondPath: true}, (*world).runRemovalBelowRenamedCircuit}, PropertyCaps},
 	"step back just after a start":           {sequence{Features{HasSecondPath: true}, (*world).runStepBackAfterStart}, PropertyCaps},
 	"missed jump that is undone":             {sequence{Features{HasSecondPath: true}, (*world).runCorrectionOfMissedJump}, PropertyCaps},
 	"lost reading of a silent meter":         {sequence{Features{HasMeters: true}, (*world).runLostReadingOfSilentMeter}, PropertyCaps},
@@ -159,4 +162,54 @@ func (w *world) runLostReadingOfSilentMeter() {
 	if chargerAmps > 0 && chargerAmps+amps > ratingAmps {
 		w.oracle.reportViolation(PropertyCaps, "chargers with %d A beside a lost maximum of %d A exceed the rating of %d A", chargerAmps, amps, ratingAmps)
 	}
+}
+
+// runLowerRatingBeforeSecuredCap lowers a rating to a cap that is about to start. That rating may not hold by then, so it replaces no step (S14).
+func (w *world) runLowerRatingBeforeSecuredCap() {
+	const notice = 15 * time.Second
+	amps, end := 12+w.random.Int32N(16), w.now+notice+time.Second
+	w.saveBindingCap("boundary", amps, notice)
+	w.runUntil(w.now + 5*time.Second)
+	departed := w.drawDevice()
+	departed.downlink = impairment{until: end, lossProbability: 1}
+	departed.setPlugged(false)
+	w.editTopology(func(edited *wiring) {
+		for _, depot := range edited.depots {
+			depot.Circuits[0].RatingAmps = amps
+		}
+	})
+	w.runUntil(w.now + w.drawLogDuration(10*time.Millisecond, time.Second))
+	for _, d := range w.devices {
+		d.goOffline(end - w.now)
+	}
+	w.runUntil(end)
+}
+
+// runCapAfterLateSteps saves a cap that starts after the steps of silent chargers, but before those that a jump of the store's clock has made late (S18).
+func (w *world) runCapAfterLateSteps() {
+	const notice, jump = 20 * time.Second, 8 * time.Second
+	amps, start := w.random.Int32N(6), w.now+notice
+	w.saveBindingCap("earlier", amps, notice)
+	w.runUntil(w.now + 3*time.Second)
+	for _, d := range w.devices {
+		d.goOffline(notice)
+	}
+	w.store.setClockError(jump)
+	w.runUntil(w.now + 2*time.Second)
+	w.saveBindingCap("boundary", amps, start-jump+time.Second-w.now)
+	w.runUntil(start)
+}
+
+// runRemovalBelowRenamedCircuit removes a silent charger in the edit that renames its circuit. It counts on the new id, also after a further edit (S13).
+func (w *world) runRemovalBelowRenamedCircuit() {
+	d, end := w.drawDevice(), w.now+10*time.Second
+	depotIndex, circuitIndex := d.slot.placement.depotIndex, slices.Index(circuitIDs[:], d.slot.lastConfig.Circuit)
+	d.goOffline(end - w.now)
+	w.editTopology(func(edited *wiring) {
+		edited.deleteCharger(d.slot.id)
+		edited.ids[depotIndex].circuits[circuitIndex] = "renamed"
+	})
+	w.editTopology(func(edited *wiring) { edited.depots[depotIndex].Labels = map[string]string{"edit": "further"} })
+	w.saveRule(&wire.Rule{Id: "stop", Tier: "safety", Scope: &wire.Scope{Depot: depotIDs[depotIndex], Circuit: "renamed"}, MaxAmps: new(int32(0))})
+	w.runUntil(end)
 }
