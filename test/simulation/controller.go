@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
@@ -61,6 +62,8 @@ type ownedDepot struct {
 	needsStep bool
 	// rootExposureAmps is the ledger's sum after the latest step.
 	rootExposureAmps unit.Amps
+	// backSumMicros is that of the store's clock in the latest confirmation.
+	backSumMicros int64
 	// nextReviewAt is when the oracle next asks again about the caps that were reported.
 	nextReviewAt time.Duration
 	// confirmedAt is the true time at which the latest confirmation was requested, if isConfirmed.
@@ -70,6 +73,17 @@ type ownedDepot struct {
 	confirmedRevision uint64
 	// overtakenUntil is when the latest early confirmation was requested, or 0.
 	overtakenUntil unit.Instant
+}
+
+// countUnreleasedSteps precedes each update that may set the store's clock back. The ledger's sum then rises without a grant, up to what is reserved (S18).
+func (d *ownedDepot) countUnreleasedSteps(now unit.Instant) {
+	snapshot := d.reconciler.Snapshot(now)
+	if snapshot.HasFailed() || snapshot.Layout.Root == layout.NoCircuit {
+		return
+	}
+	for phase := range snapshot.Layout.GetPhases(snapshot.Layout.MaxBaseLoad, snapshot.Layout.Root) {
+		d.rootExposureAmps = max(d.rootExposureAmps, snapshot.Ledger.GetReserved(snapshot.Layout.GetFirstCounter(snapshot.Layout.Root)+int32(phase)))
+	}
 }
 
 func (w *world) startController(index int) {
@@ -169,6 +183,8 @@ func (c *controller) handleUpdate(s *session, update *wire.SessionUpdate) {
 		isListed := func(change *wire.DepotUpdate) bool { return change.DepotId == depot.claim.DepotId }
 		if update.Complete && !slices.ContainsFunc(update.Depots, isListed) {
 			c.endEpoch(depot)
+		} else if depot.backSumMicros < c.store.state.GetClockState().GetBackSumMicros() {
+			depot.countUnreleasedSteps(c.readClock())
 		}
 	}
 	c.timeline.RecordAges(s.openedAt, update.RevisionAges)
@@ -186,6 +202,7 @@ func (c *controller) handleUpdate(s *session, update *wire.SessionUpdate) {
 		c.timeline.RecordConfirmation(c.confirmationStarts[number-1], unit.Revision(update.ConfirmedRevision))
 		for _, depot := range c.owned {
 			c.oracle.observeLocalPhases(c, depot)
+			depot.backSumMicros = update.Clock.GetBackSumMicros()
 			depot.isConfirmed, depot.confirmedAt, depot.confirmedRevision = true, max(depot.confirmedAt, c.confirmationTrueStarts[number-1]), update.ConfirmedRevision
 			depot.needsStep = depot.reconciler.HandleConfirmation(c.readClock(), c.confirmationStarts[number-1], update.Clock, time.Duration(update.PendingMicros)*time.Microsecond) || depot.needsStep
 		}
