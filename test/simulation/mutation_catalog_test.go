@@ -125,9 +125,6 @@ var mutations = []mutation{
 		{grantFile, "return c.usable.LimitAmps", "return unit.Unlimited"},
 		removeAssertions,
 	}},
-	{"S7 write with an unknown outcome is disregarded", []edit{
-		{writerFile, "c.usable = c.usable.Intersection(written)", ""},
-	}},
 	{"S7 store accepts a lower write number", []edit{
 		{"internal/store/core/fleet/depot.go", " || write.Number <= d.WriteNumber", ""},
 	}},

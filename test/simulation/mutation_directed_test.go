@@ -174,6 +174,9 @@ var directedMutations = []directedMutation{
 			s.fleet.Controllers[id.Name].ID = id
 		case isRegistration && registered == nil:`},
 	}}},
+	{selectRegression("arrival during an unanswered write"), mutation{"S7 write with an unknown outcome is disregarded", []edit{
+		{writerFile, "c.usable = c.usable.Intersection(written)", ""},
+	}}},
 }
 
 var keepReadingsAfterStart = edit{"internal/store/core/state/schedule.go", "s.endAllReadings()", ""}

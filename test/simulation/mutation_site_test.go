@@ -106,13 +106,13 @@ var siteMutations = []directedMutation{
 		{siteScheduleFile, " && !r.hasStartBetween(rule, r.clock.GetPassedTime(), r.getLatestTime()) {", " {"},
 		{"internal/controller/core/authority/horizons.go", "> max(a.clock.GetLatestStoreTime(now), a.clock.GetPassedTime()) ||", "> a.clock.GetPassedTime() ||"},
 	}}},
-	{[]string{"-run", "^TestFixedCounterexamples$"}, mutation{"D10 cap that is scheduled again waits for its horizon", []edit{
+	{selectSiteSequence("late update after a local start"), mutation{"D10 cap that is scheduled again waits for its horizon", []edit{
 		{siteScheduleFile, "r.schedule.nextPlanAt, r.schedule.nextSharedPlanAt = unit.DistantPast, unit.DistantPast", ""},
 	}}},
 	{selectSite, mutation{"D10 cap starts without a margin for drift", []edit{
 		{siteClockFile, "return c.localAt.Sub(c.confirmedAt) / driftDivisor", "return 0"},
 	}}},
-	{selectSite, mutation{"D10 cap ends without a margin for drift", []edit{
+	{selectSiteSequence("cap that returns after an outage"), mutation{"D10 cap ends without a margin for drift", []edit{
 		{siteClockFile, "elapsed-elapsed/driftDivisor", "elapsed"},
 	}}},
 	{selectSiteSequence("closure before a secured cap"), mutation{"D10 successor keeps a ceiling whose steps it does not know", []edit{

@@ -22,6 +22,7 @@ var regressions = map[string]regression{
 	"lower rating before a secured cap":      {sequence{Features{HasSecondPath: true}, (*world).runLowerRatingBeforeSecuredCap}, PropertyCaps},
 	"scheduled cap after late steps":         {sequence{Features{HasSecondPath: true}, (*world).runCapAfterLateSteps}, PropertyCaps},
 	"removal below a renamed circuit":        {sequence{Features{HasSecondPath: true}, (*world).runRemovalBelowRenamedCircuit}, PropertyCaps},
+	"arrival during an unanswered write":     {sequence{Features{HasSecondPath: true}, func(w *world) { w.raceUnansweredWrite(0); w.runUntil(w.now + raceDuration) }}, PropertyCaps},
 	"step back just after a start":           {sequence{Features{HasSecondPath: true}, (*world).runStepBackAfterStart}, PropertyCaps},
 	"missed jump that is undone":             {sequence{Features{HasSecondPath: true}, (*world).runCorrectionOfMissedJump}, PropertyCaps},
 	"lost reading of a silent meter":         {sequence{Features{HasMeters: true}, (*world).runLostReadingOfSilentMeter}, PropertyCaps},

@@ -27,6 +27,7 @@ var siteSequences = map[string]sequence{
 	"failed writes around a closure":               {Features{HasOCPP: true}, (*world).runFailedWritesAroundClosure},
 	"total that is extended in an outage":          {Features{HasTotals: true}, (*world).runExtensionOfTotal},
 	"edit before a lowered rating holds":           {Features{HasTotals: true}, (*world).runEditBeforeLoweredRatingHolds},
+	"late update after a local start":              {Features{HasSecondPath: true}, (*world).runLateUpdateAfterLocalStart},
 	"draw above max_amps under a total":            {Features{HasEdits: true}, (*world).runDrawAboveMaximumUnderTotal},
 	"overdraw without confirmations under a total": {Features{HasEdits: true}, (*world).runUnconfirmedOverdrawUnderTotal},
 	"reboot after a drain before an outage":        {Features{HasTotals: true}, (*world).runRebootAfterDrain},
@@ -425,4 +426,20 @@ func (w *world) runEditBeforeLoweredRatingHolds() {
 		config.Circuit = circuitIDs[(slices.Index(circuitIDs[:], config.Circuit)+1)%circuitCount]
 	})
 	w.runUntil(end)
+}
+
+// runLateUpdateAfterLocalStart delivers the store's messages from before a start once the site has certainly started that cap (D10).
+func (w *world) runLateUpdateAfterLocalStart() {
+	const notice = 15 * time.Second
+	// With one rule and one depot, the interval between two plans is too short for any message.
+	w.reconcilerConfig.CountDepots = func() int { return 100_000 }
+	w.stopSite(0)
+	w.startSite(0)
+	w.settleSite()
+	start := w.now + notice
+	w.saveBindingCap("boundary", w.random.Int32N(12), notice)
+	w.runUntil(start - w.drawDuration(time.Second, 4*time.Second))
+	c, _ := w.getSite(0)
+	w.blockPath(storeNode, c.node, start+w.drawDuration(0, 2*time.Second))
+	w.runUntil(start + 5*time.Second)
 }
