@@ -3,11 +3,14 @@ package api
 import (
 	"cmp"
 	"context"
+	"encoding/json"
+	"maps"
 	"net"
 	"net/http"
 	"runtime"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,13 +25,16 @@ import (
 
 // A direct write is a PUT or DELETE of one rule that an event loop passes to the store, without net/http's server
 // and huma. It is one that passes all checks and waits for nothing but the store. Any other request goes to
-// the ordinary handler, so this file has no refusal of its own. See journal/write-path.md.
+// the ordinary handler, so this file refuses only for overload. See journal/write-path.md.
 
 const (
 	// processorsPerLoop leaves most processors to the loop of safety tokens, to the responses and to net/http.
 	processorsPerLoop = 4
 	// maxUnflushedCount lets the store start on a backlog while the loop still reads it.
 	maxUnflushedCount = 256
+	// One in waitSampleSpacing routine writes tells the writeLimiter what its connection has waited for.
+	waitSampleSpacing     = 8
+	maxUnsentRefusalCount = 128
 )
 
 // newLoopServer gives the connections of safety tokens a loop of their own, so that no routine write is ahead of theirs.
@@ -113,9 +119,10 @@ type directWriter struct {
 	*server
 	isForSafety bool
 	// batchCounts has the writes of each priority in the current batch, which is the loop's backlog.
-	batchCounts               map[wire.Priority]int
-	observePut, observeDelete func(status int, startTime time.Time)
-	unflushedCount            int
+	batchCounts                  map[wire.Priority]int
+	observePut, observeDelete    func(status int, startTime time.Time)
+	unflushedCount, routineCount int
+	refused                      []*directWrite
 }
 
 func (s *server) newDirectWriter(isForSafety bool) *directWriter {
@@ -132,12 +139,21 @@ func (d *directWriter) StartRequest(request *http.Request, body []byte, response
 	if caller == nil || d.isForSafety && caller.Role != token.RoleSafety || d.pauses.getResumeDelay() > 0 {
 		return nil
 	}
+	if request.Method != http.MethodPut {
+		exchange.operationID, exchange.observe = deleteRuleOperationID, d.observeDelete
+	}
+	if !d.isForSafety {
+		d.sampleWaits(response)
+	}
+	// The loop limits the node's rate of refusals, and decoding is a third of its work.
+	if caller.Role == token.RoleOperator && d.shedder.limiter.refuseOperatorWrite(exchange.startTime) {
+		return d.queueRefusal(exchange)
+	}
 	var write *wire.Write
 	var err error
 	if input.RawBody = body; request.Method == http.MethodPut {
 		write, exchange.notices, err = input.decodeWrite()
 	} else {
-		exchange.operationID, exchange.observe = deleteRuleOperationID, d.observeDelete
 		write, err = (&deleteInput{ID: input.ID, VersionParameters: input.VersionParameters}).decodeWrite()
 	}
 	if err != nil {
@@ -151,14 +167,45 @@ func (d *directWriter) StartRequest(request *http.Request, body []byte, response
 		go func() { exchange.respond(nil, d.shedder.refuseAfterDelay(ctx)) }()
 		return cancel
 	}
-	if cancel, err = d.store.StartWrite(write, exchange.respond); err != nil {
-		go exchange.respond(nil, err)
+	if exchange.class = getLimitedClass(write); !d.shedder.limiter.admitWrite(exchange.startTime, exchange.class) {
+		return d.queueRefusal(exchange)
+	}
+	if cancel, err = d.store.StartWrite(write, exchange.finishWrite); err != nil {
+		go exchange.finishWrite(nil, err)
 		return func() {}
 	}
 	if d.unflushedCount++; d.unflushedCount == maxUnflushedCount {
 		d.flushWrites()
 	}
 	return cancel
+}
+
+// queueRefusal leaves the response to another goroutine, since sending it would double the loop's work.
+func (d *directWriter) queueRefusal(exchange *directWrite) (cancel func()) {
+	if d.refused = append(d.refused, exchange); len(d.refused) == maxUnsentRefusalCount {
+		d.sendRefusals()
+	}
+	return func() {}
+}
+
+func (d *directWriter) sendRefusals() {
+	if refused := d.refused; len(refused) > 0 {
+		d.refused = nil
+		go func() {
+			for _, exchange := range refused {
+				exchange.sendRefusal()
+			}
+		}()
+	}
+}
+
+func (d *directWriter) sampleWaits(response httploop.Response) {
+	if d.routineCount++; d.routineCount%waitSampleSpacing != 0 {
+		return
+	}
+	if waits, err := response.MeasureWaits(); err == nil {
+		d.shedder.limiter.recordWaits(waits)
+	}
 }
 
 // countWrite takes the first maxUnflushedCount writes of a batch for the arrivals of one interval, and the rest for a backlog.
@@ -171,6 +218,7 @@ func (d *directWriter) countWrite(priority wire.Priority) backlogCounts {
 func (d *directWriter) EndBatch() {
 	clear(d.batchCounts)
 	d.flushWrites()
+	d.sendRefusals()
 }
 
 func (d *directWriter) flushWrites() {
@@ -188,6 +236,29 @@ type directWrite struct {
 	observe     func(status int, startTime time.Time)
 	startTime   time.Time
 	notices     []string
+	class       limitedClass
+}
+
+func (w *directWrite) finishWrite(result *wire.WriteResult, err error) {
+	w.server.shedder.limiter.finishWrite(w.class, time.Since(w.startTime), err == nil && result.Refusal == nil)
+	w.respond(result, err)
+}
+
+// limitedWriteBody is encoded once, since an overloaded node may have to refuse most writes.
+var limitedWriteBody = sync.OnceValue(func() []byte {
+	body, _ := json.Marshal(errWriteLimited) // It has only strings and numbers.
+	return append(body, '\n')
+})
+
+func (w *directWrite) sendRefusal() {
+	header := w.response.Header()
+	maps.Copy(header, errWriteLimited.GetHeaders())
+	header.Set(client.OriginHeader, "api")
+	header.Set("Content-Type", problemContentType)
+	w.response.WriteHeader(errWriteLimited.Status)
+	_, _ = w.response.Write(limitedWriteBody()) // The response is a buffer.
+	w.observe(errWriteLimited.Status, w.startTime)
+	w.response.Send()
 }
 
 func (w *directWrite) respond(result *wire.WriteResult, err error) {

@@ -129,6 +129,7 @@ func TestUnknownTokenGetsNoDirectWrite(t *testing.T) {
 type startCountingStore struct {
 	storeClient
 	startedCounts map[wire.Priority]int
+	operatorToken string
 }
 
 func (s startCountingStore) StartWrite(write *wire.Write, _ func(*wire.WriteResult, error)) (func(), error) {
@@ -138,7 +139,7 @@ func (s startCountingStore) StartWrite(write *wire.Write, _ func(*wire.WriteResu
 
 func newTestDirectWriter(t testing.TB) (writer *directWriter, store startCountingStore, newRequest func() *http.Request) {
 	f := newFixture(t)
-	store = startCountingStore{f.store, map[wire.Priority]int{}}
+	store = startCountingStore{f.store, map[wire.Priority]int{}, f.clients[token.RoleOperator].Token}
 	s := newServer(nodetest.New(t, f.authority, pki.RoleAPI, "api-2"), store, nil)
 	s.directory.update(f.store.buildDirectory())
 	s.pauses.lastTick.Store(int64(time.Hour))
@@ -155,6 +156,23 @@ type sentRecorder struct {
 }
 
 func (r sentRecorder) Send() { close(r.sent) }
+
+func (sentRecorder) MeasureWaits() (httploop.Waits, error) { return httploop.Waits{}, nil }
+
+func TestLoopRefusesAnOperatorsWriteUnderALimitWithoutDecodingIt(t *testing.T) {
+	writer, store, newRequest := newTestDirectWriter(t)
+	writer.shedder.limiter.operatorLimit.usedAt = time.Now().Add(time.Hour)
+	request, refusal := newRequest(), sentRecorder{httptest.NewRecorder(), make(chan struct{})}
+	request.Header.Set("Authorization", "Bearer "+store.operatorToken)
+	writer.StartRequest(request, []byte("{"), refusal)
+	writer.StartRequest(newRequest(), []byte(northCapJSON), nil)
+	writer.EndBatch()
+	<-refusal.sent
+	assert.Equal(t, http.StatusTooManyRequests, refusal.Code)
+	assert.Equal(t, "1", refusal.Header().Get("Retry-After"))
+	assert.Contains(t, refusal.Body.String(), `"detail":"the cluster is overloaded`)
+	assert.Equal(t, map[wire.Priority]int{wire.Priority_PRIORITY_SAFETY: 1}, store.startedCounts)
+}
 
 func TestLoopShedsABacklogOfRoutineWritesOnly(t *testing.T) {
 	writer, store, newRequest := newTestDirectWriter(t)

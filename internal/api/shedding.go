@@ -35,6 +35,7 @@ type shedder struct {
 	// handshakes is nil without TLS.
 	handshakes          *handshakePacer
 	delayedRefusalCount atomic.Int64
+	limiter             writeLimiter
 
 	mutex sync.Mutex
 	// Operator writes are shed by the backlog of all writers, and utility writes

@@ -49,7 +49,12 @@ func (s *server) writeStore(ctx context.Context, caller *wire.Token, parameters 
 	if err := s.pauses.checkAbandoned(ctx); err != nil {
 		return nil, err
 	}
+	class, startTime := getLimitedClass(write), time.Now()
+	if !s.shedder.limiter.admitWrite(startTime, class) {
+		return nil, errWriteLimited
+	}
 	result, err := s.store.Write(ctx, write)
+	s.shedder.limiter.finishWrite(class, time.Since(startTime), err == nil && result.Refusal == nil)
 	switch err := cmp.Or(err, getRefusalError(result)); {
 	case err != nil:
 		return nil, err

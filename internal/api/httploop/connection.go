@@ -32,7 +32,9 @@ type connection struct {
 	isPolled, hasLeft bool
 	// activeAt is the start of the latest request.
 	activeAt time.Time
-	timer    *time.Timer
+	// answeredAt is the time of the latest response.
+	answeredAt time.Time
+	timer      *time.Timer
 	// isPartial is set while timer runs for partialRequestTimeout.
 	isPartial bool
 }
@@ -142,7 +144,7 @@ func (c *connection) sendResponse() {
 	}
 	isLast := c.loop.isDraining.Load()
 	err := c.response.writeAndReset(c.stream, isLast)
-	switch c.isAnswering, c.cancel = false, nil; {
+	switch c.isAnswering, c.cancel, c.answeredAt = false, nil, time.Now(); {
 	case err != nil || isLast:
 		c.close()
 	case !c.isPolled || len(c.socket.unsent) > 0:

@@ -5,9 +5,12 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"os"
 	"strconv"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // Response buffers a small response, whose status must allow a body.
@@ -15,6 +18,8 @@ type Response interface {
 	http.ResponseWriter
 	// Send ends the request, and never waits for the client. The Response must not be used afterwards.
 	Send()
+	// MeasureWaits costs a system call. Only StartRequest may call it.
+	MeasureWaits() (Waits, error)
 }
 
 type bufferedResponse struct {
@@ -38,6 +43,23 @@ func (r *bufferedResponse) Write(data []byte) (int, error) {
 }
 
 func (r *bufferedResponse) Send() { r.connection.sendResponse() }
+
+// Waits is what a connection has waited for between the starts of its previous and its current request.
+type Waits struct {
+	// Handler is the time until the previous response. Client is the time from the arrival of that response until the
+	// client sent the current request. Socket is the time for which that has been unread. The last two are exact to 10 ms.
+	Handler, Client, Socket time.Duration
+}
+
+func (r *bufferedResponse) MeasureWaits() (Waits, error) {
+	c := r.connection
+	info, err := unix.GetsockoptTCPInfo(c.socket.polled.GetDescriptor(), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return Waits{}, os.NewSyscallError("getsockopt", err)
+	}
+	unreadTime, roundTrip := time.Duration(info.Last_data_recv)*time.Millisecond, time.Duration(info.Min_rtt)*time.Microsecond
+	return Waits{Handler: c.answeredAt.Sub(c.activeAt), Client: max(time.Since(c.answeredAt)-unreadTime-roundTrip, 0), Socket: unreadTime}, nil
+}
 
 var messageBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
