@@ -147,7 +147,7 @@ func (o *outbox) takeBatch() *wire.RelayDownlink {
 	}
 	if o.isPingDue {
 		o.pingNumber++
-		o.isPingDue, batch.PingNumber = false, o.pingNumber
+		o.isPingDue, batch.PingNumber, batch.AcceptsRepeatedDetails = false, o.pingNumber, true
 		batch.RoundTripMicros = o.roundTrip.HandlePing(o.pingNumber, time.Since(o.createdAt)).Microseconds()
 	}
 	if len(deliveries) > 0 {

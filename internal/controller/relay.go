@@ -51,6 +51,8 @@ type attachment struct {
 	depot     *depot
 	charger   reconciler.Handle
 	isStandby bool
+	// details are those of the connection's latest Status.
+	details wire.StatusDetails
 }
 
 type attachedStatus struct {
@@ -164,7 +166,7 @@ func (r *relay) applyBatch(batch *wire.RelayUplink) {
 // applyStatuses looks up all connections first, and takes a depot's statuses in groups, so that their cache misses overlap.
 func (r *relay) applyStatuses(now unit.Instant, statuses []*wire.RelayedStatus) {
 	for _, relayed := range statuses {
-		if target, isAttached := r.attachments[relayed.ConnectionId]; isAttached && relayed.Status != nil {
+		if target, isAttached := r.attachments[relayed.ConnectionId]; isAttached && relayed.Status != nil && r.exchangeDetails(target, relayed) {
 			r.attachedStatuses = append(r.attachedStatuses, attachedStatus{target, relayed})
 		}
 	}
@@ -185,6 +187,18 @@ func (r *relay) applyStatuses(now unit.Instant, statuses []*wire.RelayedStatus) 
 		remaining = remaining[len(handles):]
 	}
 	r.attachedStatuses = slices.Delete(r.attachedStatuses, 0, len(r.attachedStatuses))
+}
+
+// exchangeDetails completes a Status that repeats its details, and retains those of any other.
+func (r *relay) exchangeDetails(source attachment, relayed *wire.RelayedStatus) (isComplete bool) {
+	if relayed.RepeatsDetails {
+		return source.details.Restore(relayed.Status)
+	}
+	if relayed.Status.Ocpp != nil {
+		source.details = wire.GetStatusDetails(relayed.Status)
+		r.attachments[relayed.ConnectionId] = source
+	}
+	return true
 }
 
 func (r *relay) applyStatusLocked(now unit.Instant, s attachedStatus) {

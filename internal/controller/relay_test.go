@@ -23,3 +23,21 @@ func TestNextBatchReusesOnlyNativeStatusMessages(t *testing.T) {
 	assert.Same(t, native, batch.Statuses[0].Status)
 	assert.EqualValues(t, 2, ocpp.BootId)
 }
+
+func TestRepeatedDetailsAreThoseOfTheConnectionsLatestStatus(t *testing.T) {
+	r := &relay{attachments: map[uint64]attachment{1: {}}}
+	exchangeDetails := func(status *chargerpb.Status, repeatsDetails bool) (isComplete bool) {
+		return r.exchangeDetails(r.attachments[1], &wire.RelayedStatus{ConnectionId: 1, Status: status, RepeatsDetails: repeatsDetails})
+	}
+	require.False(t, exchangeDetails(&chargerpb.Status{Ocpp: &chargerpb.OcppStatus{}}, true))
+	for id := range int32(2) {
+		whole := &chargerpb.Status{Connectors: []*chargerpb.Connector{{Id: id}}, Ocpp: &chargerpb.OcppStatus{Handover: &chargerpb.OcppHandover{PauseStart: int64(id)}}}
+		require.True(t, exchangeDetails(whole, false))
+		for range 2 {
+			repeated := &chargerpb.Status{Ocpp: &chargerpb.OcppStatus{}}
+			require.True(t, exchangeDetails(repeated, true))
+			require.True(t, whole.EqualVT(repeated))
+		}
+	}
+	require.False(t, exchangeDetails(&chargerpb.Status{}, true))
+}

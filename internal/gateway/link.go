@@ -30,6 +30,7 @@ type controllerKey struct {
 
 // RelayTransport is the gateway's end of a stream to a controller.
 type RelayTransport interface {
+	// Send does not retain the message.
 	Send(*wire.RelayUplink) error
 	Recv() (*wire.RelayDownlink, error)
 }
@@ -117,18 +118,28 @@ func (g *gateway) openStream(controllerName string, transport RelayTransport, ca
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	opened := &relayStream{routed: g.router.OpenStream(controllerName), cancel: cancel}
+	var remover wire.DetailRemover
 	// While the controller does not read, changes merge in the router.
 	opened.sender = stream.NewSender(transport, func() *wire.RelayUplink {
-		g.mutex.Lock()
-		defer g.mutex.Unlock()
-		if !opened.routed.HasUplink() {
-			return nil
+		message := g.popUplink(opened.routed)
+		if message != nil {
+			remover.RemoveDetails(message)
 		}
-		g.metrics.uplinkBatches.Inc()
-		return g.router.PopUplink(opened.routed)
+		return message
 	})
 	g.streams = append(g.streams, opened)
 	return opened
+}
+
+// popUplink returns nil unless a message is due.
+func (g *gateway) popUplink(routed *routing.Stream) *wire.RelayUplink {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if !routed.HasUplink() {
+		return nil
+	}
+	g.metrics.uplinkBatches.Inc()
+	return g.router.PopUplink(routed)
 }
 
 func (g *gateway) closeStream(stream *relayStream) {

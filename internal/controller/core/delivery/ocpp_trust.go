@@ -118,7 +118,11 @@ func (o *ocpp) readFirmware(status *chargerpb.Status) (isRecorded bool) {
 // A new owner also gets the last Status of connections that have long been dead.
 func (o *ocpp) readHandover(status *chargerpb.Status) (hasChanged bool) {
 	m, reported := o.deviceState, status.Ocpp
-	if !o.takesHandover(status) || reported.Handover.EqualVT(o.handover) {
+	if !o.takesHandover(status) {
+		return false
+	}
+	if reported.Handover.EqualVT(o.handover) {
+		o.handover = reported.Handover // Most statuses repeat that pointer, which spares them the comparison.
 		return false
 	}
 	stored := reported.Handover.CloneVT()
@@ -133,9 +137,7 @@ func (o *ocpp) readHandover(status *chargerpb.Status) (hasChanged bool) {
 	}
 	// On any other connection, a later one may have renewed the lease and so postponed the pause.
 	if o.isInUse(status) {
-		if o.handover = reported.Handover; reported.Handover.EqualVT(m.Handover) {
-			o.handover = m.Handover // One copy of 700 bytes serves both.
-		}
+		o.handover = reported.Handover
 	}
 	return hasChanged
 }

@@ -50,18 +50,10 @@ func (o *ocpp) prefetchReports(depth int) {
 		prefetch.Object(o.encoding)
 		prefetch.Slice(o.Connectors)
 	case 1:
-		prefetch.Slice(o.handover.GetRunning())
-		prefetch.Slice(o.handover.GetSessions())
 		for _, report := range o.Connectors {
 			prefetch.Object(report.Connector)
 		}
 	case 2:
-		for _, running := range o.handover.GetRunning() {
-			prefetch.Object(running)
-		}
-		for _, record := range o.handover.GetSessions() {
-			prefetch.Object(record)
-		}
 		for _, report := range o.Connectors {
 			prefetch.Object(report.Session)
 		}

@@ -11,19 +11,21 @@ import (
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
-// buildHandover returns what the charger's next connection must know, or nil before the first grant.
-func (s *Session) buildHandover(now time.Time) *chargerpb.OcppHandover {
+// buildHandover returns what the charger's next connection must know, or nil before the first grant. It is part of d.
+func (s *Session) buildHandover(now time.Time, d *detailsDraft) *chargerpb.OcppHandover {
 	g := &s.grants
 	if g.encoding == nil {
 		return nil
 	}
 	isIncomplete := s.countReportedOutlets() < g.encoding.ConnectorCount
 	s.mayHaveDisabled = s.mayHaveDisabled && (isIncomplete || s.getAvailabilityWarning() != "")
-	handover := &chargerpb.OcppHandover{
+	handover := &d.handover
+	*handover = chargerpb.OcppHandover{
+		Running: handover.Running[:0], Sessions: s.sessions.AppendHandover(handover.Sessions[:0], &d.Messages),
 		BillingRisk: s.retries.observedRisk, HasBacklog: s.backlog.isBlocked(), UnrelayedReports: s.upstream.description.unrelayedReports,
 		MayBePaused: g.mayBePaused, GuardFailure: g.guardFailure, IsGuardUnconfirmed: g.isGuardUnconfirmed, MayLackLease: g.mayLackLease, NeedsResumeIdTag: s.needsResumeIDTag,
 		MayHaveStopped: s.admission.refusesTransactions || s.station.MayHaveStopped && isIncomplete, MayHaveDisabled: s.mayHaveDisabled,
-		Sessions: s.sessions.BuildHandover(), AppliesOnlyLevelZero: s.adaptation.appliesOnlyLevelZero, ClearedPurpose: s.adaptation.clearedPurpose,
+		AppliesOnlyLevelZero: s.adaptation.appliesOnlyLevelZero, ClearedPurpose: s.adaptation.clearedPurpose,
 		ReportsOccupancy: s.occupancy.isProven, ProfileDoubtEpoch: g.profileDoubtEpoch, ZoneSkewSeconds: int32(s.clock.timestamps.getZoneSkew() / time.Second),
 	}
 	if !g.pauses.Start.IsZero() {
@@ -34,7 +36,7 @@ func (s *Session) buildHandover(now time.Time) *chargerpb.OcppHandover {
 			handover.DisabledOutletIds = append(handover.DisabledOutletIds, o.ID)
 		}
 	}
-	s.station.FillHandover(now, handover, s.admission.refusesTransactions)
+	s.station.FillHandover(now, handover, &d.Messages, s.admission.refusesTransactions)
 	for _, running := range handover.Running {
 		running.StartWh = s.meters.GetStartWh(running.OutletId)
 	}

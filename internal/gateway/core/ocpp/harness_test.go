@@ -22,6 +22,9 @@ const connectionID = 7
 
 // harness connects a session to a simulated charger.
 type harness struct {
+	// originalStatus is the message of which status is a copy.
+	originalStatus *chargerpb.Status
+
 	t        *testing.T
 	now      time.Time
 	config   ocpp.Config
@@ -103,7 +106,7 @@ func (h *harness) exchange() {
 			h.t.Cleanup(func() {
 				require.True(h.t, sent.EqualVT(copied), "a Status has changed after its Step:\n%v\n%v", copied, sent)
 			})
-			output.Status = sent.CloneVT() // Some tests edit the handover.
+			h.originalStatus, output.Status = sent, sent.CloneVT() // Some tests edit the handover.
 		}
 		acceptsBoot := output.Status.GetOcpp().GetAwaitsBootAcceptance() && !h.lacksOwner
 		if acceptsBoot {

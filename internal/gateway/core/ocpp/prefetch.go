@@ -11,6 +11,7 @@ func (s *Session) Prefetch(depth int) {
 		prefetch.Object(s.station)
 		prefetch.Object(s.meters)
 		prefetch.Object(s.sessions)
+		prefetch.Slice(s.details.encoding)
 	case 2:
 		s.sessions.PrefetchSessions()
 		prefetch.Object(s.grants.highest)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/connector"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/draft"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/metering"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/sessionlog"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
@@ -75,10 +76,10 @@ func convertNeeds(sent codec.ChargingNeeds) (needs *chargerpb.ChargingNeeds, sta
 	return needs, stateOfChargePercent
 }
 
-// listConnectors omits a connector of which this connection knows nothing yet, so that it keeps its last report.
-func (s *Session) listConnectors(now time.Time) (reports []*chargerpb.Connector) {
+// appendConnectors omits a connector of which this connection knows nothing yet, so that it keeps its last report.
+func (s *Session) appendConnectors(reports []*chargerpb.Connector, now time.Time, messages *draft.Messages) []*chargerpb.Connector {
 	for c := range s.station.All() {
-		report := &chargerpb.Connector{Id: c.ID}
+		report := messages.Connectors.Copy(&chargerpb.Connector{Id: c.ID})
 		s.station.FillConnector(c, report)
 		if !s.sessions.FillConnector(report) || report.State == chargerpb.ConnectorState_CONNECTOR_STATE_UNKNOWN && report.Session == nil && len(report.EndedSessions) == 0 {
 			continue

@@ -90,6 +90,7 @@ type Session struct {
 	occupancy occupancyState
 	upstream  upstreamState
 	storage   storageState
+	details   reportedDetails
 
 	sharedLimit sharedLimitState
 	adaptation  adaptation
@@ -278,7 +279,7 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 		limitAmps = min(limitAmps, s.getForm().NewProfile(accepted).Periods[0].Amps)
 		fallbackAmps = min(fallbackAmps, limitAmps)
 	}
-	resumeFault := s.findResumeFault()
+	resumeFault, details := s.findResumeFault(), s.getDetails(now)
 	status := &chargerpb.Status{
 		BootId:       s.config.ConnectionID,
 		Clock:        s.statusClock,
@@ -288,7 +289,7 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 		LimitAmps:    limitAmps,
 		FallbackAmps: fallbackAmps,
 		Steps:        accepted.GetSteps(),
-		Connectors:   s.listConnectors(now),
+		Connectors:   details.Connectors,
 		Ocpp: &chargerpb.OcppStatus{
 			Version:              string(s.config.Version),
 			ProvenAgeMicros:      uint64(s.getProvenAge().Microseconds()),
@@ -310,7 +311,7 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 			IsClockStuck:         s.clock.isStuck,
 			RefusesTransactions:  s.admission.refusesTransactions,
 			Activity:             s.getActivity(now),
-			Handover:             s.buildHandover(now),
+			Handover:             details.Handover,
 
 			AcceptedMilliwattsPerAmp: accepted.GetOcpp().GetEncoding().GetMilliwattsPerAmp(),
 			AcceptedDivisor:          accepted.GetOcpp().GetEncoding().GetDivisor(),

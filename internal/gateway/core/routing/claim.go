@@ -214,7 +214,7 @@ func (r *Router) attachCharger(chargerID string) {
 // attach moves c to the stream of its charger's claim, or detaches it if there is none.
 func (r *Router) attach(c *connection) {
 	c.detach()
-	c.owner = nil
+	c.owner, c.isAttachmentSent, c.sentDetails = nil, false, wire.StatusDetails{}
 	if listed := r.claimsByCharger.getListing(hashID(c.chargerID)); listed != nil {
 		c.owner = listed.claim
 	}

@@ -48,6 +48,9 @@ type connection struct {
 	// stream is the stream that the connection is attached to, or nil.
 	stream *Stream
 	status *chargerpb.Status
+	// sentDetails are those of the latest Status on stream. isAttachmentSent spares a lookup in its sentClaims. attach resets both.
+	sentDetails      wire.StatusDetails
+	isAttachmentSent bool
 	// lastCutSequence is that of the latest grant above the routine lane, or 0
 	// after a fence.
 	lastCutSequence uint64

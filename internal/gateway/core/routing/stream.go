@@ -23,6 +23,7 @@ type Stream struct {
 	isUplinkDue    bool
 	// pingNumber is the latest from the controller, and echoedPingNumber the latest sent back.
 	pingNumber, echoedPingNumber uint64
+	acceptsRepeatedDetails       bool
 	// sentClaims has the claim of each Attachment that was sent and not yet
 	// followed by a detachment.
 	sentClaims map[ConnectionID]*claim
@@ -108,6 +109,7 @@ func (r *Router) HandleDownlink(stream *Stream, message *wire.RelayDownlink) {
 	stream.hasReceived, stream.lastReceivedAt = true, r.now
 	if message.PingNumber != 0 {
 		stream.isUplinkDue, stream.pingNumber = stream.HasUplink(), message.PingNumber
+		stream.acceptsRepeatedDetails = message.AcceptsRepeatedDetails
 	}
 	for _, id := range message.SoleConnectionIds {
 		if c := r.connectionsByID[id]; c != nil && c.stream == stream && c.sendsProbes && !c.isSolePath {
@@ -139,7 +141,8 @@ func (r *Router) handleDelivery(stream *Stream, delivery *wire.Delivery) {
 }
 
 // PopUplink returns the next message for the controller of stream, or nil if
-// there is none. The caller must not modify the statuses in it.
+// there is none. The caller must not modify the statuses in it. Those with
+// RepeatsDetails are whole, until a wire.DetailRemover has replaced them.
 func (r *Router) PopUplink(stream *Stream) *wire.RelayUplink {
 	connectionCount := min(stream.changed.Len(), MaxBatchSize)
 	if !stream.hasUnsentItems() {
@@ -169,7 +172,7 @@ func appendChanges(message *wire.RelayUplink, stream *Stream, c *connection, rel
 		delete(stream.sentClaims, id)
 		return
 	}
-	if owner := c.owner; stream.sentClaims[id] != owner {
+	if owner := c.owner; !c.isAttachmentSent && stream.sentClaims[id] != owner {
 		stream.sentClaims[id] = owner
 		message.Attachments = append(message.Attachments, &wire.Attachment{
 			ConnectionId: id,
@@ -182,8 +185,10 @@ func appendChanges(message *wire.RelayUplink, stream *Stream, c *connection, rel
 			IsStandby:    c.isStandby,
 		})
 	}
-	if c.status != nil {
+	if c.isAttachmentSent = true; c.status != nil {
 		relayed.ConnectionId, relayed.Status = id, c.status
+		relayed.RepeatsDetails = stream.acceptsRepeatedDetails && c.sentDetails.IsRepeatedBy(c.status)
+		c.sentDetails = wire.GetStatusDetails(c.status)
 		message.Statuses = append(message.Statuses, relayed)
 	}
 }

@@ -6,21 +6,22 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/draft"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 // FillHandover adds what the charger's next connection must know of the transactions.
-func (s *Station) FillHandover(now time.Time, handover *chargerpb.OcppHandover, refusesTransactions bool) {
+func (s *Station) FillHandover(now time.Time, handover *chargerpb.OcppHandover, messages *draft.Messages, refusesTransactions bool) {
 	for c := range s.All() {
 		if c.occupiedMask > firstPlugBit {
 			handover.OccupiedConnectors = append(handover.OccupiedConnectors, &chargerpb.OcppConnectors{OutletId: c.ID, Mask: c.occupiedMask})
 		}
 		t := &c.Transaction
 		isClosed := t.Phase == PhaseTerminating || t.Phase == PhaseClosed || t.Phase == PhaseDeparted || t.Phase != PhaseInterrupted && !t.laterPauseAt.IsZero()
-		known := &chargerpb.OcppTransaction{
+		known := messages.Transactions.Copy(&chargerpb.OcppTransaction{
 			OutletId: c.ID, TransactionId: t.ID, IsClosed: isClosed, IsMisdirected: c.IsMisdirected(),
 			IsStopping: !isClosed && (refusesTransactions || t.Stop.explainsEnd(cmp.Or(t.endedAt, now))),
-		}
+		})
 		switch {
 		case t.Phase.IsRunning():
 			handover.Running = append(handover.Running, known)

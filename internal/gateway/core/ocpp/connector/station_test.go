@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/connector"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/draft"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/profile"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -61,7 +62,7 @@ func (f *fixture) run(scenario string) {
 			f.GetConnector(1).Transaction.Stop.SentAt = f.now
 		case "reconnect":
 			handover := &chargerpb.OcppHandover{}
-			f.FillHandover(f.now, handover, false)
+			f.FillHandover(f.now, handover, &draft.Messages{}, false)
 			f.Station = connector.NewStation(connector.Config{Version: codec.Version16, HasCSMS: true, OpenedAt: f.now}, f, f)
 			f.ApplyHandover(f.now, f.now, handover)
 		default:

@@ -4,12 +4,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/draft"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/metering"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
-// BuildHandover returns what the charger's next connection must know. The store gets each change of it, so no sample changes it.
-func (l *Log) BuildHandover() (handover []*chargerpb.OcppSessionRecord) {
+// AppendHandover appends what the charger's next connection must know. The store gets each change of it, so no sample changes it.
+func (l *Log) AppendHandover(handover []*chargerpb.OcppSessionRecord, messages *draft.Messages) []*chargerpb.OcppSessionRecord {
 	for _, start := range l.unassignedStarts {
 		stored := &chargerpb.OcppSessionRecord{
 			Session: &chargerpb.Session{VehicleKey: start.VehicleKey}, TransactionId: start.TransactionID, StartDigest: start.Digest, TransactionStartedAt: start.OccurredAt.UnixMicro(),
@@ -24,9 +25,11 @@ func (l *Log) BuildHandover() (handover []*chargerpb.OcppSessionRecord) {
 			continue
 		}
 		t := &r.transaction
-		stored := &chargerpb.OcppSessionRecord{OutletId: int32(id), Session: r.session.CloneVT(), EndedSessions: slices.Clone(r.ended), TransactionId: t.id}
+		stored := messages.SessionRecords.Copy(&chargerpb.OcppSessionRecord{OutletId: int32(id), EndedSessions: r.ended, TransactionId: t.id})
 		stored.LocalTransactionId, stored.MayHaveLocalId, stored.SharesMeter = t.localID, t.mayHaveLocalID, l.sharesMeter
-		if session := stored.Session; session != nil {
+		if r.session != nil {
+			session := messages.Sessions.Copy(r.session)
+			stored.Session = session
 			stored.StartDigest, stored.TransactionStartedAt, stored.IsUnplugged, stored.IsInterrupted = t.digest, t.startedAt.UnixMicro(), t.isUnplugged, t.isInterrupted
 			if r.isRunning() {
 				session.EnergyWh, session.SampledAt, session.StateOfChargePercent, session.StateOfChargeEnergyWh = t.earlierEnergyWh, stored.TransactionStartedAt, nil, 0

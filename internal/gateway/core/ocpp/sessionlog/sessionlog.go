@@ -426,9 +426,10 @@ func (l *Log) Step(now time.Time, hasBacklog bool, deadlines *timer.Timer) (hasC
 }
 
 // FillConnector adds the sessions and the register. It reports false before the handover, when they are unknown.
+// report then refers to the log's own messages, as in a draft.Messages.
 func (l *Log) FillConnector(report *chargerpb.Connector) (isKnown bool) {
 	if r := l.getRecord(report.Id); r != nil {
-		if report.Session, report.EndedSessions = r.session.CloneVT(), r.ended; r.isOverdue() {
+		if report.Session, report.EndedSessions = r.session, r.ended; r.isOverdue() {
 			report.Session, report.EndedSessions = nil, appendEnded(r.ended, report.Session)
 		}
 		if report.HasStartRegisters, report.RegisterWh = true, r.registerWh; r.registerWh != nil {
