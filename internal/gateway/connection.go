@@ -42,7 +42,7 @@ func (g *gateway) addConnectionLocked(added *connection, peer pki.Peer, connect 
 	// The goroutine is needed because the call may come at once, under the mutex.
 	added.stopTrustWatch = g.node.Credentials.AfterDistrust(peer, func(cause error) { go g.closeDistrusted(added.id, cause) })
 	g.noteAuthenticationLocked(added.authentication)
-	g.connectionsByID[added.id] = added
+	g.connectionsByID.Put(added.id, added)
 }
 
 func (g *gateway) closeDistrusted(id routing.ConnectionID, cause error) {
@@ -54,12 +54,12 @@ func (g *gateway) closeDistrusted(id routing.ConnectionID, cause error) {
 // closeConnection closes the transport. It may be called more than once.
 func (g *gateway) closeConnection(c *connection, reason routing.CloseReason) {
 	g.mutex.Lock()
-	if g.connectionsByID[c.id] == nil {
+	if g.connectionsByID.Get(c.id) == nil {
 		g.mutex.Unlock()
 		return
 	}
 	g.router.Disconnect(c.id, reason)
-	delete(g.connectionsByID, c.id)
+	g.connectionsByID.Delete(c.id)
 	g.unlockAndSignal()
 	c.stopTrustWatch()
 

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/idmap"
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -101,7 +102,7 @@ type gateway struct {
 	pacer      *pacing.Pacer
 	isDraining bool
 	// connectionsByID holds each connection until it is closed.
-	connectionsByID map[routing.ConnectionID]*connection
+	connectionsByID idmap.Map[connection]
 	// resumedOCPPSockets holds those that a ticket has authenticated, from the handshake on.
 	resumedOCPPSockets map[*ocppSocket]struct{}
 	// hasLateAuthentication makes runReauthentication check all connections again.
@@ -193,7 +194,6 @@ func newGateway(config Config, connectionLimit int64) (*gateway, error) {
 		admission:          newAdmission(getWorkerCount(1)),
 		pacer:              pacing.New(),
 		router:             routing.New(),
-		connectionsByID:    make(map[routing.ConnectionID]*connection),
 		resumedOCPPSockets: make(map[*ocppSocket]struct{}),
 	}
 	if config.OCPP != nil {
@@ -284,7 +284,7 @@ func (g *gateway) startDrain() {
 func (g *gateway) hasConnections() bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return len(g.connectionsByID) > 0
+	return g.connectionsByID.Len() > 0
 }
 
 // checkRelaying fails if a new standby session would be of no use.

@@ -164,7 +164,7 @@ func (r ocppRouter) HandleStatus(id routing.ConnectionID, status *chargerpb.Stat
 
 func (r ocppRouter) Detach(id routing.ConnectionID, reason routing.CloseReason) {
 	r.gateway.mutex.Lock()
-	c := r.gateway.connectionsByID[id]
+	c := r.gateway.connectionsByID.Get(id)
 	r.gateway.mutex.Unlock()
 	if c != nil {
 		r.gateway.closeConnection(c, reason)

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/prefetch"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
 	"github.com/veltra-depots/ampgrant/internal/gateway/ocppserver"
 	"github.com/veltra-depots/ampgrant/internal/gateway/wsconn"
 )
@@ -19,14 +20,15 @@ const (
 // ocppReader reads the OCPP connections of one batch. Their messages cost several times as much as native
 // frames and need the gateway's mutex only briefly, so several goroutines share a large batch.
 type ocppReader struct {
+	gateway   *gateway
 	batch     []*wsconn.Conn
 	nextIndex atomic.Int64
 	// buffers has one element for each goroutine.
 	buffers [][wsconn.ReadBufferBytes]byte
 }
 
-func newOCPPReader(maxGoroutineCount int) *ocppReader {
-	return &ocppReader{buffers: make([][wsconn.ReadBufferBytes]byte, maxGoroutineCount)}
+func newOCPPReader(g *gateway, maxGoroutineCount int) *ocppReader {
+	return &ocppReader{gateway: g, buffers: make([][wsconn.ReadBufferBytes]byte, maxGoroutineCount)}
 }
 
 func (r *ocppReader) readBatch() {
@@ -39,6 +41,18 @@ func (r *ocppReader) readBatch() {
 	helpers.Wait()
 	clear(r.batch)
 	r.batch = r.batch[:0]
+}
+
+// prefetchRoutes serves the Status that nearly every message causes.
+func (r *ocppReader) prefetchRoutes(sessions []*ocppserver.Connection) {
+	ids := make([]routing.ConnectionID, 0, ocppGroupSize)
+	for _, session := range sessions {
+		ids = append(ids, session.GetID())
+	}
+	if g := r.gateway; g.mutex.TryLock() {
+		g.router.PrefetchConnections(ids)
+		g.mutex.Unlock()
+	}
 }
 
 func (r *ocppReader) readRemaining(buffer []byte) {
@@ -54,6 +68,7 @@ func (r *ocppReader) readRemaining(buffer []byte) {
 			}
 		}
 		prefetch.Nodes(sessions)
+		r.prefetchRoutes(sessions)
 		for _, c := range group {
 			c.HandleReadable(buffer)
 		}

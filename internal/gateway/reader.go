@@ -46,7 +46,7 @@ type input struct {
 // runReader reads from all chargers. It returns nil when ctx ends.
 func (g *gateway) runReader(ctx context.Context) error {
 	r := &reader{gateway: g, writer: g.newWriter()}
-	ocpp := newOCPPReader(getWorkerCount(1))
+	ocpp := newOCPPReader(g, getWorkerCount(1))
 	var native []*tlsConnection
 	return g.sockets.Run(ctx, func(owners []any, isFull bool) {
 		startTime := time.Now()
@@ -98,7 +98,12 @@ func (r *reader) readSocket(c *tlsConnection) {
 
 // handleBatch sends the router's output itself if sendsOutput is set, which requires a writer.
 func (r *reader) handleBatch(sendsOutput bool) {
+	ids := make([]routing.ConnectionID, 0, socket.PollBatchSize)
+	for _, received := range r.batch {
+		ids = append(ids, received.connection.id)
+	}
 	r.gateway.mutex.Lock()
+	r.gateway.router.PrefetchConnections(ids)
 	for index := range r.batch {
 		c := r.batch[index].connection
 		rest, err := r.handleFramesLocked(&r.batch[index])

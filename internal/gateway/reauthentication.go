@@ -97,7 +97,7 @@ func (g *gateway) runReauthentication(ctx context.Context) {
 // listOutdated returns a function that closes each outdated connection, and one for each such standby session.
 func (g *gateway) listOutdated() (connections, sessions []func()) {
 	g.mutex.Lock()
-	routed, resumed := slices.Collect(maps.Values(g.connectionsByID)), slices.Collect(maps.Keys(g.resumedOCPPSockets))
+	routed, resumed := g.connectionsByID.ListValues(), slices.Collect(maps.Keys(g.resumedOCPPSockets))
 	g.mutex.Unlock()
 	current := g.getTrustEpoch()
 	for _, c := range routed {

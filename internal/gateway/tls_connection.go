@@ -3,8 +3,6 @@ package gateway
 import (
 	"bytes"
 	"context"
-	"maps"
-	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -106,7 +104,7 @@ func (g *gateway) runTicketRenewal(ctx context.Context) {
 			continue
 		}
 		g.mutex.Lock()
-		connections := slices.Collect(maps.Values(g.connectionsByID))
+		connections := g.connectionsByID.ListValues()
 		g.mutex.Unlock()
 		for _, c := range connections {
 			if native, isTLS := c.transport.(*tlsConnection); isTLS && native.hasOutdatedTicket(secret) && limiter.Wait(ctx) == nil {

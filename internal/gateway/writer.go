@@ -16,6 +16,7 @@ import (
 const writeBatchSize = 16
 
 type outgoingFrame struct {
+	id         routing.ConnectionID
 	connection *connection
 	frame      *chargerpb.Downlink
 	number     uint64
@@ -80,10 +81,14 @@ func (w *writer) popBatchLocked() {
 	for len(w.batch) < writeBatchSize {
 		id, downlink, found := g.router.PopFrame()
 		if !found {
-			return
+			break
 		}
 		g.frameCount++
-		w.batch = append(w.batch, outgoingFrame{g.connectionsByID[id], downlink, g.frameCount})
+		g.connectionsByID.Prefetch(id)
+		w.batch = append(w.batch, outgoingFrame{id: id, frame: downlink, number: g.frameCount})
+	}
+	for index := range w.batch {
+		w.batch[index].connection = g.connectionsByID.Get(w.batch[index].id)
 	}
 }
 

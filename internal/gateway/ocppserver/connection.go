@@ -80,6 +80,11 @@ func (c *Connection) start(peer pki.Peer, version codec.Version, negotiated *ups
 	c.charger.Start(c)
 }
 
+// GetID returns the result of Router.Attach. It is set before the first message is read.
+func (c *Connection) GetID() routing.ConnectionID {
+	return c.id
+}
+
 // Prefetch implements prefetch.Node.
 func (c *Connection) Prefetch(depth int) {
 	if depth == 0 {

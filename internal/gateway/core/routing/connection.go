@@ -114,7 +114,7 @@ func (r *Router) addConnection(chargerID string, deviceID []byte) *connection {
 		lastReceivedAt: r.now,
 	}
 	r.connections = append(r.connections, added)
-	r.connectionsByID[added.id] = added
+	r.connectionsByID.Put(added.id, added)
 	r.connectionsByCharger[chargerID] = append(r.connectionsByCharger[chargerID], added)
 	return added
 }
@@ -134,7 +134,7 @@ func (r *Router) limitDuplicates(added *connection) {
 // HandleFrame processes a frame from a charger without retaining it, and
 // reports whether the connection is still open.
 func (r *Router) HandleFrame(id ConnectionID, frame *chargerpb.Uplink) (isOpen bool) {
-	c := r.connectionsByID[id]
+	c := r.connectionsByID.Get(id)
 	if c == nil {
 		return false
 	}
@@ -281,7 +281,7 @@ func (r *Router) queueHeartbeat(c *connection, frame *chargerpb.Downlink) {
 // Close ends a connection and queues a Close frame that gives reason and
 // detail. It ignores a connection that has ended.
 func (r *Router) Close(id ConnectionID, reason CloseReason, detail string) {
-	if c := r.connectionsByID[id]; c != nil {
+	if c := r.connectionsByID.Get(id); c != nil {
 		r.closeWithFrame(c, reason, reason.String()+": "+detail, reasons[reason].isRefusal)
 	}
 }
@@ -307,7 +307,7 @@ func (c *connection) addJitter(delay time.Duration) time.Duration {
 // queued frame. reason is counted unless the connection has already ended.
 func (r *Router) Disconnect(id ConnectionID, reason CloseReason) {
 	r.frames.Remove(id)
-	if c := r.connectionsByID[id]; c != nil {
+	if c := r.connectionsByID.Get(id); c != nil {
 		r.removeConnection(c, reason)
 	}
 }
@@ -318,7 +318,7 @@ func (r *Router) removeConnection(c *connection, reason CloseReason) {
 	if c.isStandby {
 		r.standbyCount--
 	}
-	delete(r.connectionsByID, c.id)
+	r.connectionsByID.Delete(c.id)
 
 	duplicates := slices.DeleteFunc(r.connectionsByCharger[c.chargerID], func(other *connection) bool { return other == c })
 	if len(duplicates) == 0 {

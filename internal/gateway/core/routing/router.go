@@ -13,6 +13,7 @@ package routing
 import (
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/idmap"
 	"github.com/veltra-depots/ampgrant/internal/common/core/lanes"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -87,7 +88,7 @@ type Router struct {
 	// connections, connectionsByID and connectionsByCharger hold the same open
 	// connections. A closed one remains only as a Close in frames.
 	connections          []*connection
-	connectionsByID      map[ConnectionID]*connection
+	connectionsByID      idmap.Map[connection]
 	connectionsByCharger map[string][]*connection
 	// standbyCount of the connections are standby sessions.
 	standbyCount int
@@ -129,7 +130,6 @@ func New() *Router {
 		trialIntervals:       make(map[string]time.Duration),
 		claimsByDepot:        make(map[string]*listing),
 		outrankedClaims:      make(map[string][]*listing),
-		connectionsByID:      make(map[ConnectionID]*connection),
 		connectionsByCharger: make(map[string][]*connection),
 	}
 }

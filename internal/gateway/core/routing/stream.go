@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/lanes"
+	"github.com/veltra-depots/ampgrant/internal/common/core/prefetch"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
@@ -100,7 +101,7 @@ func (r *Router) GetStreamCount() int {
 	return len(r.streams)
 }
 
-// HandleDownlink processes a message from a controller, and retains its
+// HandleDownlink processes a message from a controller, and retains only its
 // claims and frames. It ignores a message on a closed stream.
 func (r *Router) HandleDownlink(stream *Stream, message *wire.RelayDownlink) {
 	if stream.isClosed {
@@ -112,20 +113,28 @@ func (r *Router) HandleDownlink(stream *Stream, message *wire.RelayDownlink) {
 		stream.acceptsRepeatedDetails = message.AcceptsRepeatedDetails
 	}
 	for _, id := range message.SoleConnectionIds {
-		if c := r.connectionsByID[id]; c != nil && c.stream == stream && c.sendsProbes && !c.isSolePath {
+		if c := r.connectionsByID.Get(id); c != nil && c.stream == stream && c.sendsProbes && !c.isSolePath {
 			c.isSolePath, c.solePathSince = true, r.getAttentiveTime()
 		}
 	}
 	for _, depotClaim := range message.Claims {
 		r.handleClaim(stream, depotClaim)
 	}
-	for _, delivery := range message.Deliveries {
-		r.handleDelivery(stream, delivery)
+	for group := range slices.Chunk(message.Deliveries, prefetch.MaxGroupSize) {
+		for _, delivery := range group {
+			r.connectionsByID.Prefetch(delivery.ConnectionId)
+		}
+		for _, delivery := range group {
+			prefetch.Object(r.connectionsByID.Get(delivery.ConnectionId))
+		}
+		for _, delivery := range group {
+			r.handleDelivery(stream, delivery)
+		}
 	}
 }
 
 func (r *Router) handleDelivery(stream *Stream, delivery *wire.Delivery) {
-	c := r.connectionsByID[delivery.ConnectionId]
+	c := r.connectionsByID.Get(delivery.ConnectionId)
 	switch {
 	case c == nil || c.stream != stream || delivery.Frame == nil:
 		// A deposed owner must not supersede a frame of its successor.

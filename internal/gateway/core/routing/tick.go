@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/prefetch"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -81,7 +82,9 @@ func (r *Router) sweepConnections(previous time.Duration) {
 	// It takes a pass over all depots, and is rarely needed.
 	unclaimedReachability := ownerReachable
 	for range getDueCount(r.sweepIndex, previous, r.now, r.sweepDeadline) {
-		r.sweepIndex--
+		if r.sweepIndex--; r.sweepIndex >= prefetch.MaxGroupSize {
+			prefetch.Object(r.connections[r.sweepIndex-prefetch.MaxGroupSize])
+		}
 		switch c := r.connections[r.sweepIndex]; {
 		case c.owner == nil:
 			if unclaimedReachability == ownerReachable {
