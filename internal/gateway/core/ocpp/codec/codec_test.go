@@ -2,10 +2,12 @@ package codec_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
@@ -95,4 +97,16 @@ func TestProfileAndScheduleQueryAreSpelledInBothVersions(t *testing.T) {
 	require.JSONEq(t, `{"evseId":2,"chargingProfile":{"id":7,`+common+`[{"id":7,`+schedule+`}]}}`, string(codec.Version201.NewProfileWrite(written).Payload))
 	require.JSONEq(t, `{"connectorId":0,"duration":1}`, string(codec.Version16.NewScheduleQuery(0, 1, "").Payload))
 	require.JSONEq(t, `{"evseId":1,"duration":60,"chargingRateUnit":"W"}`, string(codec.Version201.NewScheduleQuery(1, 60, "W").Payload))
+}
+
+// The leading space selects the JSON decoder.
+func TestAcceptanceIsParsedAsByTheDecoder(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		id := rapid.SliceOfN(rapid.SampledFrom([]string{"a", "1.2-3456789", `"`, `\`, `\"`, `\u0041`, `","`, "\n", "\x7f", "\xff", "é", " "}), 0, 6).Draw(t, "id")
+		message := `[3,"` + strings.Join(id, "") + `",{"status":"Accepted"}]`
+		expected, expectedErr := codec.ParseFrame([]byte(" " + message))
+		actual, err := codec.ParseFrame([]byte(message))
+		require.Equal(t, expectedErr == nil, err == nil)
+		require.Equal(t, expected, actual)
+	})
 }

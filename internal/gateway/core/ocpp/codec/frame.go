@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -62,6 +63,11 @@ type Frame struct {
 // EmptyPayload is an object without fields.
 var EmptyPayload = jsontext.Value("{}")
 
+// acceptedText is the payload of the reply to nearly every grant.
+const acceptedText = `{"status":"Accepted"}`
+
+var acceptedPayload = slices.Clip(jsontext.Value(acceptedText))
+
 // ParseFrame decodes a message. The result does not refer to message. Duplicate
 // names are an error, since two parsers could pick different values.
 func ParseFrame(message []byte) (Frame, error) {
@@ -71,6 +77,9 @@ func ParseFrame(message []byte) (Frame, error) {
 func parseFrame(message []byte, allowsDuplicateNames bool) (Frame, error) {
 	if len(message) > MaxMessageBytes {
 		return Frame{}, fmt.Errorf("message has %d bytes; the limit is %d", len(message), MaxMessageBytes)
+	}
+	if id, isAcceptance := parsePlainAcceptance(message); isAcceptance {
+		return Frame{Type: TypeResult, ID: string(id), Payload: acceptedPayload}, nil
 	}
 	// A slice would let a message of a million commas allocate a million values.
 	var elements boundedElements
@@ -104,6 +113,14 @@ func parseFrame(message []byte, allowsDuplicateNames bool) (Frame, error) {
 		frame.Payload = EmptyPayload
 	}
 	return frame, frame.validate()
+}
+
+// parsePlainAcceptance recognizes the usual spelling of the reply to a grant, which is most of what chargers send.
+func parsePlainAcceptance(message []byte) (id []byte, isAcceptance bool) {
+	rest, hasPrefix := bytes.CutPrefix(message, []byte(`[3,"`))
+	id, hasSuffix := bytes.CutSuffix(rest, []byte(`",`+acceptedText+`]`))
+	needsDecoder := func(b byte) bool { return b < ' ' || b > '~' || b == '"' || b == '\\' }
+	return id, hasPrefix && hasSuffix && len(id) > 0 && len(id) <= MaxIDLength && !slices.ContainsFunc(id, needsDecoder)
 }
 
 // ParseUnknownType recognizes a message whose type is not of OCPP-J 1.6 or 2.0.1. Its payload is ignored, and
@@ -246,7 +263,7 @@ func (f Frame) GetStatus() string {
 	if f.Type == TypeError {
 		return f.ErrorCode
 	}
-	if string(f.Payload) == `{"status":"Accepted"}` { // This is the reply to nearly every grant.
+	if string(f.Payload) == acceptedText {
 		return "Accepted"
 	}
 	var result struct {
