@@ -3,7 +3,9 @@ package gateway
 import (
 	"context"
 	"errors"
+	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/batching"
 	"github.com/veltra-depots/ampgrant/internal/common/core/prefetch"
 	"github.com/veltra-depots/ampgrant/internal/common/socket"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
@@ -11,9 +13,13 @@ import (
 	"github.com/veltra-depots/ampgrant/pkg/frame"
 )
 
-// writeBatchSize bounds the frames that a writer has taken and that a safety cut
-// can no longer overtake.
-const writeBatchSize = 16
+const (
+	// writeBatchSize bounds the frames that a writer has taken and that a safety cut
+	// can no longer overtake.
+	writeBatchSize = 16
+	// maxFrameDuration is about the time in which the costliest frame, a grant for an OCPP charger, is written.
+	maxFrameDuration = 30 * time.Microsecond
+)
 
 type outgoingFrame struct {
 	id         routing.ConnectionID
@@ -40,7 +46,7 @@ func (g *gateway) runWriter(ctx context.Context) {
 	w := g.newWriter()
 	for {
 		g.mutex.Lock()
-		w.popBatchLocked()
+		w.popBatchLocked(writeBatchSize)
 		g.unlockAndWakeWriter()
 		if len(w.batch) > 0 {
 			w.writeBatch()
@@ -59,8 +65,8 @@ func (g *gateway) runWriter(ctx context.Context) {
 // left to runWriter, because the caller's next input may be a safety cut.
 func (w *writer) unlockAndSend() {
 	g := w.gateway
-	if g.router.GetDueFrameCount() <= writeBatchSize {
-		w.popBatchLocked()
+	if maxCount := getMaxInlineFrameCount(g.node.Batching); g.router.GetDueFrameCount() <= maxCount {
+		w.popBatchLocked(maxCount)
 	}
 	for _, stream := range g.streams {
 		if stream.routed.HasUplink() {
@@ -76,9 +82,15 @@ func (w *writer) unlockAndSend() {
 	w.writeBatch()
 }
 
-func (w *writer) popBatchLocked() {
+// getMaxInlineFrameCount grows while processors are scarce, when a woken writer would wait for one. The frames delay
+// a safety cut by no more than a batch may.
+func getMaxInlineFrameCount(policy *batching.Policy) int {
+	return max(writeBatchSize, int(policy.GetInterval(batching.Safety)/maxFrameDuration))
+}
+
+func (w *writer) popBatchLocked(maxCount int) {
 	g := w.gateway
-	for len(w.batch) < writeBatchSize {
+	for len(w.batch) < maxCount {
 		id, downlink, found := g.router.PopFrame()
 		if !found {
 			break
@@ -93,8 +105,10 @@ func (w *writer) popBatchLocked() {
 }
 
 func (w *writer) writeBatch() {
-	prefetch.Nodes(w.batch)
-	for _, outgoing := range w.batch {
+	for index, outgoing := range w.batch {
+		if index%prefetch.MaxGroupSize == 0 {
+			prefetch.Nodes(w.batch[index:min(index+prefetch.MaxGroupSize, len(w.batch))])
+		}
 		err := outgoing.write(w.buffer)
 		switch {
 		case errors.Is(err, socket.ErrSendBufferFull):
