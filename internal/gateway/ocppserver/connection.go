@@ -54,6 +54,7 @@ type Connection struct {
 	closeReason string
 	isClosed    bool
 	isAdmitted  bool
+	cut         cutState
 }
 
 // start takes over negotiated, which is nil unless it was opened to choose the version.
@@ -147,6 +148,7 @@ func (c *Connection) handleFrameLocked(now time.Time, frame *chargerpb.Downlink)
 		c.server.refusedDeviceIDs.Delete(c.deviceID)
 		close(c.admission)
 	}
+	c.cut.observeGrant(frame.Grant)
 	c.session.HandleFrame(now, frame)
 }
 
@@ -172,6 +174,9 @@ func (c *Connection) stepLocked(now time.Time) {
 	}
 	if output.Status != nil {
 		c.server.router.HandleStatus(c.id, output.Status)
+	}
+	if c.cut.observeStatus(output.Status) {
+		c.charger.SetExpedited(c.cut.isPending)
 	}
 	if output.Deadline.Before(c.deadline) || !c.deadline.After(now) {
 		c.deadline = output.Deadline

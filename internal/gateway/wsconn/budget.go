@@ -13,10 +13,12 @@ import (
 //
 // A peer that waits for its share is not read, so its reply to a limit waits too. Holders that
 // have stalled in the middle of their messages are therefore shut down while any peer waits.
+// Those that are merely slow are not, so an expedited peer uses a reserve instead of waiting for them.
 type Budget struct {
-	bytes        *semaphore.Weighted
-	stallTimeout time.Duration
-	createdAt    time.Time
+	// A holder of reserve is shut down after stallTimeout if another peer waits for it.
+	bytes, reserve *semaphore.Weighted
+	stallTimeout   time.Duration
+	createdAt      time.Time
 	// shares is the set of each *share that has been acquired.
 	shares sync.Map
 }
@@ -25,6 +27,9 @@ type Budget struct {
 type share struct {
 	conn      *Conn
 	byteCount int64
+	// source is the bytes or the reserve of the Budget.
+	source     *semaphore.Weighted
+	acquiredAt time.Time
 	// timer bounds the time that the message may take.
 	timer *time.Timer
 	// idleSince is the time.Duration from createdAt at which the reader ran out of input, or 0 while it has some.
@@ -33,12 +38,12 @@ type share struct {
 
 // NewDefaultBudget returns the budget of a gateway's chargers, or of its connections to the CSMS.
 func NewDefaultBudget() *Budget {
-	return NewBudget(largeMessageBudgetBytes, largeMessageStallTimeout)
+	return NewBudget(largeMessageBudgetBytes, largeMessageReserveBytes, largeMessageStallTimeout)
 }
 
-// NewBudget takes a byteCount of at least codec.MaxMessageBytes.
-func NewBudget(byteCount int64, stallTimeout time.Duration) *Budget {
-	return &Budget{bytes: semaphore.NewWeighted(byteCount), stallTimeout: stallTimeout, createdAt: time.Now()}
+// NewBudget takes a byteCount and a reserveBytes of at least codec.MaxMessageBytes each.
+func NewBudget(byteCount, reserveBytes int64, stallTimeout time.Duration) *Budget {
+	return &Budget{bytes: semaphore.NewWeighted(byteCount), reserve: semaphore.NewWeighted(reserveBytes), stallTimeout: stallTimeout, createdAt: time.Now()}
 }
 
 // CountShares returns the number of messages that hold a part of the budget.
@@ -51,27 +56,44 @@ func (b *Budget) CountShares() (count int) {
 
 // acquireShare blocks until byteCount is free or conn is shut down.
 func (b *Budget) acquireShare(conn *Conn, byteCount int64) (*share, error) {
-	acquired := &share{conn: conn, byteCount: byteCount, timer: time.AfterFunc(largeMessageTimeout, conn.ShutDown)}
+	acquired := &share{conn: conn, byteCount: byteCount, source: b.bytes, timer: time.AfterFunc(largeMessageTimeout, conn.ShutDown)}
 	if !b.bytes.TryAcquire(byteCount) {
-		err := conn.runUntilShutDown(func(ctx context.Context) error {
-			go b.evictStalledHolders(ctx)
-			return b.bytes.Acquire(ctx, byteCount)
-		})
-		if err != nil {
+		if err := conn.runUntilShutDown(func(ctx context.Context) error { return b.waitForShare(ctx, acquired) }); err != nil {
 			acquired.timer.Stop()
 			return nil, err
 		}
 	}
+	acquired.acquiredAt = time.Now()
 	b.shares.Store(acquired, nil)
 	return acquired, nil
 }
 
-// evictStalledHolders runs until ctx ends.
-func (b *Budget) evictStalledHolders(ctx context.Context) {
+// waitForShare changes to the reserve as soon as the peer is expedited. The caller then ends ctx.
+func (b *Budget) waitForShare(ctx context.Context, requested *share) error {
+	go b.evictHolders(ctx, b.hasStalled)
+	err := requested.conn.runUntilExpedited(ctx, func(ctx context.Context) error { return b.bytes.Acquire(ctx, requested.byteCount) })
+	if err == nil || ctx.Err() != nil {
+		return err
+	}
+	if requested.source = b.reserve; b.reserve.TryAcquire(requested.byteCount) {
+		return nil
+	}
+	go b.evictHolders(ctx, func(held *share) bool {
+		return held.source == b.reserve && time.Since(held.acquiredAt) >= b.stallTimeout
+	})
+	return b.reserve.Acquire(ctx, requested.byteCount)
+}
+
+func (b *Budget) hasStalled(held *share) bool {
+	idleSince := time.Duration(held.idleSince.Load())
+	return idleSince != 0 && time.Since(b.createdAt)-idleSince >= b.stallTimeout
+}
+
+// evictHolders runs until ctx ends.
+func (b *Budget) evictHolders(ctx context.Context, isSelected func(*share) bool) {
 	for ticks := time.Tick(b.stallTimeout / 4); ; {
 		for key := range b.shares.Range {
-			held := key.(*share)
-			if idleSince := time.Duration(held.idleSince.Load()); idleSince != 0 && time.Since(b.createdAt)-idleSince >= b.stallTimeout {
+			if held := key.(*share); isSelected(held) {
 				held.conn.ShutDown()
 			}
 		}
@@ -99,6 +121,6 @@ func (b *Budget) releaseShare(held *share) {
 	if held != nil {
 		held.timer.Stop()
 		b.shares.Delete(held)
-		b.bytes.Release(held.byteCount)
+		held.source.Release(held.byteCount)
 	}
 }

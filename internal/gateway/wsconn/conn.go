@@ -64,7 +64,9 @@ type Conn struct {
 	closeTimer *time.Timer
 	// cancelWait is nil unless the reader waits.
 	cancelWait context.CancelFunc
-	isShutDown bool
+	// expediteWait is nil unless it waits for the shared part of its Budget.
+	expediteWait            context.CancelFunc
+	isShutDown, isExpedited bool
 }
 
 // NewConn takes over a paused socket. Start begins to read it.
@@ -183,6 +185,32 @@ func (c *Conn) setCancelWait(cancel context.CancelFunc) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.cancelWait = cancel; cancel != nil && c.isShutDown {
+		cancel()
+	}
+}
+
+// SetExpedited says whether something urgent waits for the peer's next messages. See Budget.
+func (c *Conn) SetExpedited(isExpedited bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isExpedited = isExpedited; isExpedited && c.expediteWait != nil {
+		c.expediteWait()
+	}
+}
+
+// runUntilExpedited gives wait a context that ends with ctx, or once the peer is expedited.
+func (c *Conn) runUntilExpedited(ctx context.Context, wait func(context.Context) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c.setExpediteWait(cancel)
+	defer c.setExpediteWait(nil)
+	return wait(ctx)
+}
+
+func (c *Conn) setExpediteWait(cancel context.CancelFunc) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.expediteWait = cancel; cancel != nil && c.isExpedited {
 		cancel()
 	}
 }

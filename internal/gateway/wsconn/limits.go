@@ -16,6 +16,8 @@ const (
 	// LargeMessageBytes is the size above which messages share largeMessageBudgetBytes.
 	LargeMessageBytes       = 32 << 10
 	largeMessageBudgetBytes = 64 * codec.MaxMessageBytes
+	// largeMessageReserveBytes is for expedited peers that find those in use.
+	largeMessageReserveBytes = 32 * codec.MaxMessageBytes
 	// largeMessageStallTimeout leaves a waiting peer half of the second in which it must follow a cut.
 	largeMessageStallTimeout = 500 * time.Millisecond
 	// largeMessageTimeout closes a connection that has waited for its turn and read such a message for that long.

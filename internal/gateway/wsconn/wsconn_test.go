@@ -59,7 +59,7 @@ func startEchoServerWithStallTimeout(t *testing.T, stallTimeout time.Duration) *
 	t.Parallel()
 	set, err := polled.NewSet()
 	require.NoError(t, err)
-	s := &echoServer{t: t, budget: wsconn.NewBudget(codec.MaxMessageBytes, stallTimeout), handlers: make(chan *echoHandler, 1)}
+	s := &echoServer{t: t, budget: wsconn.NewBudget(codec.MaxMessageBytes, codec.MaxMessageBytes, stallTimeout), handlers: make(chan *echoHandler, 1)}
 	ctx, cancel := context.WithCancel(context.Background())
 	result, buffer := make(chan error), make([]byte, 1<<15)
 	go func() {
@@ -236,6 +236,19 @@ func TestStalledMessageLosesItsShareToAPeerThatWaits(t *testing.T) {
 	require.NoError(t, waiting.SetReadDeadline(time.Now().Add(time.Minute)))
 	waiting.requireFrame(t, ws.OpText, "aaa")
 	require.Error(t, stalled.handler.waitForEnd())
+}
+
+func TestExpeditedPeerDoesNotWaitForSlowMessages(t *testing.T) {
+	s := startEchoServer(t)
+	s.dialStalled(codec.MaxMessageBytes) // With the server's stall timeout of an hour it is only slow.
+	large := encodeFrame(ws.OpText, true, strings.Repeat("a", codec.MaxMessageBytes/2+1))
+	waiting := s.dialRaw("", large[:100])
+	for index := range 2 { // The first message has returned its part of the reserve.
+		waiting.handler.conn.SetExpedited(true)
+		_, err := waiting.Write(large[100*(1-index):])
+		require.NoError(t, err)
+		waiting.requireFrame(t, ws.OpText, "aaa")
+	}
 }
 
 func TestLargeMessageWaitsForAPermitAndDelaysNoOtherConnection(t *testing.T) {
