@@ -35,8 +35,8 @@ type relay struct {
 	// ctx ends once the proxy has finished.
 	ctx    context.Context
 	finish context.CancelFunc
-	// dialSignal has an element after a step that needs a connection.
-	dialSignal chan struct{}
+	// dialSignal has an element after a step that needs a connection, and urgentSignal if the charger waits for it.
+	dialSignal, urgentSignal chan struct{}
 
 	// mutex is that of connection, if there is one. It guards the fields below.
 	mutex *sync.Mutex
@@ -50,7 +50,7 @@ type relay struct {
 }
 
 func (s *Server) newRelay(chargerID string, queue *billingqueue.Queue, mutex *sync.Mutex, proxy *csms.Proxy) *relay {
-	r := &relay{server: s, chargerID: chargerID, queue: queue, dialSignal: make(chan struct{}, 1), mutex: mutex, proxy: proxy}
+	r := &relay{server: s, chargerID: chargerID, queue: queue, dialSignal: make(chan struct{}, 1), urgentSignal: make(chan struct{}, 1), mutex: mutex, proxy: proxy}
 	r.ctx, r.finish = context.WithCancel(context.Background())
 	return r
 }
@@ -158,9 +158,8 @@ func (r *relay) applyOutputLocked(messages [][]byte, command *wire.BillingComman
 		r.dropUpstreamLocked(linkFailure)
 	}
 	if r.upstream == nil && r.proxy.GetDialVersion() != "" {
-		select {
-		case r.dialSignal <- struct{}{}:
-		default:
+		if wait.Notify(r.dialSignal); r.proxy.HasQuestion() {
+			wait.Notify(r.urgentSignal)
 		}
 	}
 	for index := 0; index < len(messages) && r.upstream != nil; index++ {
@@ -198,10 +197,16 @@ func (r *relay) keepConnected(socket *upstreamSocket) {
 		if socket = nil; time.Since(startedAt) > maxUpstreamBackoff {
 			delays.Reset()
 		}
-		if r.ctx.Err() != nil || r.connection != nil && !isSwitchingVersion && (wait.Sleep(r.ctx, delays.NextBackOff()) != nil || !r.connection.waitForCharger(r.ctx)) {
+		if r.ctx.Err() != nil || r.connection != nil && !isSwitchingVersion && !r.waitForRedial(delays.NextBackOff()) {
 			return
 		}
 	}
+}
+
+// waitForRedial returns false once the relay has finished.
+func (r *relay) waitForRedial(delay time.Duration) bool {
+	pacer := r.server.config.Upstream.pacer
+	return wait.Sleep(r.ctx, delay) == nil && pacer.waitForTurn(r.ctx, r.server.node.Batching, r.urgentSignal) && r.connection.waitForCharger(r.ctx)
 }
 
 // dial returns nil after a failure, and once the relay has finished.

@@ -38,6 +38,7 @@ type Upstream struct {
 
 	url    string
 	client *wsconn.Client
+	pacer  *dialPacer
 	// logLimiter spares the log a line for each charger during an outage.
 	logLimiter rate.Sometimes
 	// versionsByCharger has the latest choice for each charger that offers several versions. It applies during an outage.
@@ -55,7 +56,7 @@ func NewUpstream(baseURL string, tlsConfig *tls.Config) (*Upstream, error) {
 	if (parsed.Scheme != "wss" && !isLocal) || parsed.Host == "" || parsed.RawQuery != "" {
 		return nil, fmt.Errorf("URL %q must start with wss://, or ws:// for a loopback address, and have no query", parsed.Redacted())
 	}
-	return &Upstream{url: strings.TrimSuffix(baseURL, "/"), client: wsconn.NewClient(tlsConfig), logLimiter: rate.Sometimes{Interval: upstreamLogInterval}}, nil
+	return &Upstream{url: strings.TrimSuffix(baseURL, "/"), client: wsconn.NewClient(tlsConfig), pacer: newDialPacer(), logLimiter: rate.Sometimes{Interval: upstreamLogInterval}}, nil
 }
 
 func (u *Upstream) dial(ctx context.Context, chargerID string, versions []string) (*upstreamSocket, error) {
@@ -79,7 +80,10 @@ func (u *Upstream) dial(ctx context.Context, chargerID string, versions []string
 	}
 	opened, response, err := u.client.Dial(request, versions) //nolint:bodyclose // It has no body.
 	if err != nil {
-		return nil, classifyDialError(err, response, versions)
+		err = classifyDialError(err, response, versions)
+	}
+	if u.pacer.recordDial(err); err != nil {
+		return nil, err
 	}
 	socket := newUpstreamSocket(opened, parseVersion(response.Header.Get("Sec-WebSocket-Protocol")))
 	if socket.version == "" {

@@ -2,7 +2,6 @@ package csms
 
 import (
 	"fmt"
-	"slices"
 	"strconv"
 	"time"
 
@@ -76,7 +75,7 @@ func (p *Proxy) stepFirstDial(now time.Time) {
 		l.createdAt = now
 	}
 	timeout := billingReplyTimeout
-	if p.outbox.queue == nil || slices.ContainsFunc(p.requests.pending, func(r *request) bool { return !isReport(r.frame.Action) }) {
+	if p.outbox.queue == nil || p.HasQuestion() {
 		timeout = claimTimeout
 	}
 	l.mayDial = p.KnowsQueue() || p.timer.IsDue(now, l.createdAt.Add(timeout))

@@ -69,6 +69,11 @@ func isReport(action string) bool {
 	return action == codec.ActionBoot || action == codec.ActionHeartbeat || action == codec.ActionStatus
 }
 
+// HasQuestion reports whether the charger waits for an answer that only the CSMS can give, as to an Authorize.
+func (p *Proxy) HasQuestion() bool {
+	return slices.ContainsFunc(p.requests.pending, func(r *request) bool { return !isReport(r.frame.Action) })
+}
+
 func newRequest(now time.Time, frame codec.Frame) *request {
 	added := &request{frame: frame, receivedAt: now, needsOwnID: len(frame.ID) > codec.MaxIDLength}
 	if isReport(frame.Action) {

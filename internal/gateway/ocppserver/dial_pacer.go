@@ -1,0 +1,55 @@
+package ocppserver
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/batching"
+)
+
+const (
+	// minRedialInterval lets 10,000 chargers return to the CSMS in 10 s, with about a third of a core for TLS.
+	minRedialInterval = time.Millisecond
+	// probeInterval applies from outageFailureCount consecutive failures on.
+	probeInterval      = 50 * time.Millisecond
+	outageFailureCount = 16
+)
+
+// dialPacer spaces the repeated dials of all chargers. A CSMS that fails ends their connections at once, and
+// with only their own backoffs they would take the processors from the cuts. It is safe for concurrent use.
+type dialPacer struct {
+	// turn has an element until the next dial may begin.
+	turn chan struct{}
+	// failureCount is the number of dials since the CSMS has last answered one.
+	failureCount atomic.Int64
+}
+
+func newDialPacer() *dialPacer {
+	return &dialPacer{turn: make(chan struct{}, 1)}
+}
+
+// waitForTurn serves its callers in order, and any at once that receives from urgentSignal. It returns false if ctx ends.
+func (p *dialPacer) waitForTurn(ctx context.Context, policy *batching.Policy, urgentSignal <-chan struct{}) bool {
+	select {
+	case p.turn <- struct{}{}:
+		interval := max(minRedialInterval, policy.GetInterval(batching.Routine))
+		if p.failureCount.Load() >= outageFailureCount {
+			interval = probeInterval
+		}
+		time.AfterFunc(interval, func() { <-p.turn })
+	case <-urgentSignal:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// recordDial takes the result of any dial. A refusal concerns one charger, and shows that the CSMS is up.
+func (p *dialPacer) recordDial(err error) {
+	if err == nil || errors.As(err, &refusalError{}) || errors.Is(err, errVersionRefused) {
+		p.failureCount.Store(0)
+	} else {
+		p.failureCount.Add(1)
+	}
+}

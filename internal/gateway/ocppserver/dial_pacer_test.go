@@ -1,0 +1,64 @@
+package ocppserver
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/batching"
+)
+
+func TestRedialsProbeAFailedCSMSAndSpeedUpWhenItAnswers(t *testing.T) {
+	for name, test := range map[string]struct {
+		laterErr         error
+		scarcity         float64
+		expectedInterval time.Duration
+	}{
+		"still down":           {syscall.ECONNREFUSED, 0, probeInterval},
+		"up":                   {nil, 0, minRedialInterval},
+		"up with a scarce CPU": {nil, 1, time.Duration(batching.Routine)},
+		"refusing":             {refusalError{syscall.EACCES}, 0, minRedialInterval},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			pacer, policy := newDialPacer(), batching.NewPolicy(test.scarcity)
+			var dialCount atomic.Int64
+			var hasChanged atomic.Bool
+			var relays sync.WaitGroup
+			for range 3000 {
+				relays.Go(func() {
+					if !pacer.waitForTurn(ctx, policy, nil) {
+						return
+					}
+					if dialCount.Add(1); hasChanged.Load() {
+						pacer.recordDial(test.laterErr)
+					} else {
+						pacer.recordDial(syscall.ECONNREFUSED)
+					}
+				})
+			}
+			countDials := func() int64 {
+				time.Sleep(4 * probeInterval)
+				before := dialCount.Load()
+				time.Sleep(time.Second)
+				return dialCount.Load() - before
+			}
+			require.InDelta(t, int64(time.Second/probeInterval), countDials(), 1, name)
+			hasChanged.Store(true)
+			require.InDelta(t, int64(time.Second/test.expectedInterval), countDials(), 1, name)
+
+			urgentSignal, startTime := make(chan struct{}, 1), time.Now()
+			urgentSignal <- struct{}{}
+			require.True(t, pacer.waitForTurn(ctx, policy, urgentSignal))
+			require.Zero(t, time.Since(startTime))
+			cancel()
+			relays.Wait()
+		})
+	}
+}
