@@ -7,4 +7,4 @@
 - **Not taken:** Budgeting the bytes as they arrive. Many partial messages could then fill the budget, and none would complete unless a healthy connection is closed.
 - **Tests:** `TestStalledMessagesTakeOnlyTheirOwnSizeFromTheBudget`, `TestStalledMessageLosesItsShareToAPeerThatWaits`.
 - **Cost:** While the budget is exhausted, a lossy link that pauses for 500 ms loses its connection.
-- **What remains:** A fragmented or compressed message counts as 1 MiB. Peers that fill the budget and keep sending slowly still delay another large message, and the cuts behind it, for up to 2 minutes.
+- **What remains:** A fragmented or compressed message counts as 1 MiB. Peers that fill the budget and keep sending slowly needed [another fix](slow-uploads-delay-safety-cut.md).
