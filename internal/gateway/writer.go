@@ -3,9 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
-	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/common/batching"
 	"github.com/veltra-depots/ampgrant/internal/common/core/prefetch"
 	"github.com/veltra-depots/ampgrant/internal/common/socket"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
@@ -13,13 +11,9 @@ import (
 	"github.com/veltra-depots/ampgrant/pkg/frame"
 )
 
-const (
-	// writeBatchSize bounds the frames that a writer has taken and that a safety cut
-	// can no longer overtake.
-	writeBatchSize = 16
-	// maxFrameDuration is about the time in which the costliest frame, a grant for an OCPP charger, is written.
-	maxFrameDuration = 30 * time.Microsecond
-)
+// writeBatchSize bounds the frames that a writer has taken and that a safety cut
+// can no longer overtake.
+const writeBatchSize = 16
 
 type outgoingFrame struct {
 	id         routing.ConnectionID
@@ -46,7 +40,7 @@ func (g *gateway) runWriter(ctx context.Context) {
 	w := g.newWriter()
 	for {
 		g.mutex.Lock()
-		w.popBatchLocked(writeBatchSize)
+		w.popBatchLocked()
 		g.unlockAndWakeWriter()
 		if len(w.batch) > 0 {
 			w.writeBatch()
@@ -65,8 +59,8 @@ func (g *gateway) runWriter(ctx context.Context) {
 // left to runWriter, because the caller's next input may be a safety cut.
 func (w *writer) unlockAndSend() {
 	g := w.gateway
-	if maxCount := getMaxInlineFrameCount(g.node.Batching); g.router.GetDueFrameCount() <= maxCount {
-		w.popBatchLocked(maxCount)
+	if g.router.GetDueFrameCount() <= writeBatchSize {
+		w.popBatchLocked()
 	}
 	for _, stream := range g.streams {
 		if stream.routed.HasUplink() {
@@ -82,15 +76,9 @@ func (w *writer) unlockAndSend() {
 	w.writeBatch()
 }
 
-// getMaxInlineFrameCount grows while processors are scarce, when a woken writer would wait for one. The frames delay
-// a safety cut by no more than a batch may.
-func getMaxInlineFrameCount(policy *batching.Policy) int {
-	return max(writeBatchSize, int(policy.GetInterval(batching.Safety)/maxFrameDuration))
-}
-
-func (w *writer) popBatchLocked(maxCount int) {
+func (w *writer) popBatchLocked() {
 	g := w.gateway
-	for len(w.batch) < maxCount {
+	for len(w.batch) < writeBatchSize {
 		id, downlink, found := g.router.PopFrame()
 		if !found {
 			break
@@ -105,10 +93,8 @@ func (w *writer) popBatchLocked(maxCount int) {
 }
 
 func (w *writer) writeBatch() {
-	for index, outgoing := range w.batch {
-		if index%prefetch.MaxGroupSize == 0 {
-			prefetch.Nodes(w.batch[index:min(index+prefetch.MaxGroupSize, len(w.batch))])
-		}
+	prefetch.Nodes(w.batch)
+	for _, outgoing := range w.batch {
 		err := outgoing.write(w.buffer)
 		switch {
 		case errors.Is(err, socket.ErrSendBufferFull):
