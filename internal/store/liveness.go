@@ -146,6 +146,23 @@ func (l *livenessTable) inheritReports(presence *presenceTable, now time.Time) {
 	}
 }
 
+// extendByReports spares a distant controller whose reports go on while its session is silent. A lost retransmission stalls
+// one connection for over 200 ms, and rarely two at once. Reports that end with the requests extend nothing.
+func (l *livenessTable) extendByReports(presence *presenceTable, now time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for id, controller := range l.controllers {
+		history := l.getHistoryLocked(id)
+		if history.roundTrip == 0 || !controller.hasSentRequest || now.Before(controller.deadline) {
+			continue
+		}
+		if reported, _ := presence.findNode(id.Name); !reported.isClosed && reported.contact.end.Sub(history.requestedAt) > l.baseTimeout/2 {
+			timeout := min(reported.contact.end.Sub(history.requestedAt)+l.baseTimeout, maxControllerTimeoutFactor*l.baseTimeout)
+			controller.deadline = history.requestedAt.Add(timeout)
+		}
+	}
+}
+
 func (l *livenessTable) setRoundTrip(id state.ControllerID, roundTrip time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -212,3 +212,44 @@ func TestDistantControllerSurvivesTheLossOfItsLastPacket(t *testing.T) {
 	assert.Empty(t, test.runFor(retransmissionTimeout, controllerA))
 	assert.Equal(t, []state.ControllerID{controllerB}, test.runFor(distantRoundTrip, controllerA))
 }
+
+func TestReportsSpareADistantControllerWhoseSessionStalls(t *testing.T) {
+	const roundTrip = 20 * time.Millisecond
+	for name, test := range map[string]struct{ roundTrip, reportDuration, expectedTimeout time.Duration }{
+		"stalled session":       {roundTrip, time.Minute, maxControllerTimeoutFactor * DefaultControllerTimeout},
+		"failure":               {roundTrip, 50 * time.Millisecond, DefaultControllerTimeout + roundTrip},
+		"failure after a stall": {roundTrip, 300 * time.Millisecond, 300*time.Millisecond + DefaultControllerTimeout},
+		"near controller":       {0, time.Minute, DefaultControllerTimeout},
+	} {
+		t.Run(name, func(t *testing.T) {
+			table, presence := newLivenessTest(), &presenceTable{controllerTimeout: DefaultControllerTimeout}
+			reports := &nodePresence{peer: pki.Peer{Name: controllerB.Name, Role: pki.RoleController}}
+			table.setRoundTrip(controllerB, test.roundTrip)
+			table.runFor(time.Second, controllerA, controllerB)
+			requestedAt := table.now
+			for isExpired := false; !isExpired; {
+				if table.now = table.now.Add(timerInterval); table.now.Sub(requestedAt) <= test.reportDuration {
+					presence.recordReport(reports, &wire.NodeReport{}, table.now)
+				}
+				table.recordRequest(controllerA, table.now)
+				table.extendByReports(presence, table.now)
+				isExpired = len(table.takeExpired(table.now)) > 0
+			}
+			assert.Equal(t, test.expectedTimeout, table.now.Sub(requestedAt))
+		})
+	}
+}
+
+func TestAnAppliedConfirmationRefutesAOneWayCut(t *testing.T) {
+	for step, isExpected := range map[uint64]bool{0: true, 1: false} {
+		table, presence := newLivenessTest(), &presenceTable{controllerTimeout: DefaultControllerTimeout}
+		s := &session{id: controllerB, term: &leaderTerm{liveness: table.livenessTable, termConfig: termConfig{presence: presence}}}
+		reports, isExpired := &nodePresence{peer: pki.Peer{Name: controllerB.Name, Role: pki.RoleController}}, false
+		for index := range uint64(100) {
+			presence.recordReport(reports, &wire.NodeReport{IsMemberSilent: true}, table.now)
+			s.recordLiveness(&wire.SessionRequest{AppliedConfirmationNumber: 1 + step*index}, table.now)
+			isExpired = len(table.runFor(timerInterval, controllerA)) > 0 || isExpired
+		}
+		assert.Equal(t, isExpected, isExpired)
+	}
+}

@@ -50,7 +50,8 @@ type session struct {
 	attached               chan struct{}
 	requestedConfirmation  atomic.Uint64
 	hasConfirmationRequest chan struct{}
-	// proposedAction and handedOverAt belong to the receiver.
+	// These three belong to the receiver. appliedNumber is the highest wire.SessionRequest.AppliedConfirmationNumber.
+	appliedNumber  uint64
 	proposedAction wire.ControllerCommand_Action
 	handedOverAt   time.Time
 	queue          sessionQueue
@@ -208,9 +209,8 @@ func (s *session) handleRequest(request *wire.SessionRequest) error {
 		if err := s.admitSiteRequest(request); err != nil {
 			return err
 		}
-	} else if now := time.Now(); !s.term.presence.isCutOneWay(s.id.Name, now) {
-		// A controller that receives no updates must time out, although its requests arrive.
-		s.term.liveness.recordRequest(s.id, now)
+	} else {
+		s.recordLiveness(request, time.Now())
 	}
 	if request.ConfirmationNumber != 0 {
 		s.checkLag(request.AppliedConfirmationNumber)
@@ -245,6 +245,15 @@ func (s *session) handleRequest(request *wire.SessionRequest) error {
 		return s.submitProposal(newControllerProposal(wire.ControllerCommand_ACTION_HAND_OVER, s.id))
 	}
 	return nil
+}
+
+// recordLiveness lets a controller that receives no updates time out, although its requests arrive. Its reports
+// also say so while a lost packet stalls only the member's heartbeats, which a further applied confirmation refutes.
+func (s *session) recordLiveness(request *wire.SessionRequest, now time.Time) {
+	if request.AppliedConfirmationNumber > s.appliedNumber || !s.term.presence.isCutOneWay(s.id.Name, now) {
+		s.term.liveness.recordRequest(s.id, now)
+	}
+	s.appliedNumber = max(s.appliedNumber, request.AppliedConfirmationNumber)
 }
 
 func (s *session) checkLag(appliedNumber uint64) {

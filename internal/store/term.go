@@ -216,7 +216,9 @@ func (t *leaderTerm) proposeTick() {
 }
 
 func (t *leaderTerm) expireControllers() {
-	for _, id := range t.liveness.takeExpired(time.Now()) {
+	now := time.Now()
+	t.liveness.extendByReports(t.presence, now)
+	for _, id := range t.liveness.takeExpired(now) {
 		t.logger.Warn("controller timed out; its depots move to the others", "controller", id.Name)
 		t.metrics.controllerExpiries.Inc()
 		t.proposer.prepareTakeover()
