@@ -1,0 +1,120 @@
+# Waits that spare CPU does not need
+
+## Problem
+
+With 600,000 chargers and 50,000 changes/s on 16 machines, a change took 25 ms against a limit of 8.4, and no machine was saturated. The verifier gave 16 ms to `decide` and 8 to `release`.
+
+## Where the time went
+
+This is from the metrics and profiles of one run at 518ea461, for the machines with little steal. A wait is half of the measured interval unless it has a histogram.
+`ampgrant_stage_duration_seconds` did not exist yet.
+
+| Stage | Limit, ms | Mean, ms | Source, and cause |
+|---|---|---|---|
+| The api's loop and lane | 0 | About 2 | Each routine lane sent a batch every 3 ms. It held writes by the number of unanswered batches, which distance raises as load does |
+| To the leader | 1 | 1 | |
+| Until the commit is applied | 3.4 | 6.0 | `store_proposal_duration_seconds`. Commits were 2.4 ms apart, because an applier that is 48% busy counted as 60% scarce. A log write took 1.3 ms on the leader, and 0.8 on a follower |
+| Applying, and the hop to the owner | 1 | About 2.5 | 120 changes in a commit, at 9.5 µs each |
+| The owner's round | 0 | About 3.5 | A limit of 10,000 messages a second kept rounds 4 ms apart, and a round then had 3 ms of work |
+| **`decide`** | 5.4 | 15 | |
+| To the charger and back | 2 | About 4 | Edge machines are 55 to 80% busy, so gateways and simulators slept 1 to 2 ms between reads |
+| The owner's round again | 0 | About 3.5 | |
+| **`release`** | 2 | 7.5 | |
+
+**The limit of 8.4 ms omits a commit.** An increase of over 4 A, or above a cap that is now lifted, first needs [a higher ceiling in the store](ceilings.md). That write overlaps the cuts' round trip, but takes longer,
+so the limit of such a change is 11.8 ms. The controllers made 12,000 of these writes a second, of which at most 4,000 were periodic, for 16,000 changes that moved a target. Each waited for a request that left every 3.9 ms.
+
+Changes do not wait for the applier: it was 48% busy, and 98.9% of the proposals were applied within 16 ms.
+
+## Method
+
+Five cores of a shared Xeon cannot run that fleet, and their disk stalls for other users. So a temporary build switched between variants every half second within one run, in all processes at once.
+The verifier gave each variant's latencies, and each process its CPU time. Medians repeat within about 0.3 ms and CPU within 0.07 cores. A p99 does not repeat, so the tables have the p90.
+
+## Each change
+
+**Rounds.** One controller, six gateways, one store, `--scale 0.2 --rate 6000`, with ceiling writes 4 ms apart:
+
+| Rounds | Median; p90, ms | Cores of the controller; gateways |
+|---|---|---|
+| 4 ms apart, as at full size | 8.7; 13.0 | 0.50; 0.61 |
+| 2 ms | 6.6; 10.8 | 0.55; 0.65 |
+| 1 ms | 5.7; 10.0 | 0.53; 0.68 |
+| **At once** | 4.4; 9.0 | 0.58; 0.67 |
+| At once, and ceiling writes **1 ms apart** | 3.9; 7.0 | 0.56; 0.67 |
+| At once, and ceiling writes at once | 3.7; 6.1 | 0.55; 0.69 |
+
+The limit is now 25,000 messages a second, about half a core of sending, and ceiling writes are spaced by an eighth of the round trip instead of half.
+Pacing each gateway by a scarcity that it reports was not built. A gateway got 150 messages a second from each controller and would get an estimated 250 without rounds, which is 2% of its machine.
+
+**The intervals of all stages.** `--scale 0.7 --zone-round-trip 2ms`, with the five cores about 70% busy:
+
+| Fraction of the longest intervals | Median; p90, ms | Servers' cores | Of those, stores |
+|---|---|---|---|
+| 0 | 15.8; 36.7 | 2.55 | 1.04 |
+| A quarter | 16.5; 26.6 | 2.52 | 1.03 |
+| Half | 18.4; 26.5 | 2.37 | 0.91 |
+| All | 22.7; 31.2 | 2.25 | 0.86 |
+| The measured scarcity, as before | 20.1; 29.4 | 2.31 | 0.86 |
+| Its square | 17.8; 26.6 | 2.46 | 0.98 |
+
+With the cores half busy, half of the intervals added 3.3 ms and saved nothing: 1.82 cores against 1.78. A short sleep costs the wake-up that it saves, and the runtime rounds it up to 1 ms.
+So the intervals now start at a scarcity of 0.5, or 67% of the CPU. The square with a cutoff was built first, and oscillated in `TestScarcitySettlesWithoutOscillation`.
+
+**Commits and the api's lanes.** `--scale 0.15 --rate 4000 --zone-round-trip 2ms`, with 1 ms added to the mean log write:
+
+| | Median, ms | Stores' cores | Kept |
+|---|---|---|---|
+| Commits 2.4 ms apart, as at full size | 14.6 | 0.86 | |
+| As soon as the disk is free | 13.9 | 0.95 | Yes, while safety writes are in each commit. The applier's utilization has the CPU's band |
+| Also: a lane holds a batch for at most 0.25 ms for each unanswered one | 13.6 | 0.99 | Yes |
+| or: a lane never holds one | 13.0 | 0.99 | No. At full size that is up to 50,000 entries a second instead of 9,000 |
+| The hold, and appending while the leader's own write runs | 13.9 | 0.98 | No gain |
+| The hold, and a gateway that never sleeps between reads | 13.5 | 1.00 | No. It gained 0.1 to 0.4 ms in three runs, and [cost 0.2 cores](wakeups.md#each-change-by-itself) at 60,000 chargers |
+
+Without a network, routine commits 1 ms apart instead of 1.6 gained 0.5 ms for 0.17 cores, and urgent ceiling writes 0.4 ms for 0.18. Neither was kept, since `peak` has a bound on its CPU.
+
+## Results
+
+`peak` for 10 s on a 32-core EPYC virtual machine, alternating, before and after these changes and [the heap's headroom](collector-headroom.md). All verified. The host was contended in the first two pairs.
+
+| Seed | Convergence p50; p99, ms | Safety cut p99, ms | Server cores | RSS, MiB |
+|---|---|---|---|---|
+| 7100 | 7.7; 17.1, then 7.4; 16.1 | 13.4, then 9.7 | 6.54, then 6.52 | 2,193, then 2,987 |
+| 7101 | 6.8; 14.8, then 6.7; 13.1 | 9.4, then 8.6 | 6.59, then 6.73 | 2,175, then 2,878 |
+| 7102 | 6.5; 13.0, then 6.2; 12.5 | 8.4, then 7.2 | 6.58, then 6.32 | 2,171, then 2,892 |
+
+`--scale 3 --zone-round-trip 2ms` was to stand in for the separate machines there, and finished within its 80 s with neither build.
+
+One pair of each other shape on the five cores, seed 61:
+
+| Workload | Convergence p50; p99, ms | Safety cut p99, ms | Server cores |
+|---|---|---|---|
+| `flip --scale 0.3` | 179; 353, then 166; 324 | 61, then 42 | 0.99, then 0.97 |
+| `storm --scale 0.3` | Recovery in 842, then 748 | 271, then 165 | 2.48, then 2.45 |
+| `abuse --scale 0.2` | 13.3; 60, then 5.8; 62 | 40, then 34 | 3.22, then 2.98 |
+| `peak --scale 0.75 --server-cpus 3` | 13.4; 75, then 12.0; 45 | 65, then 25 | 2.31, then 2.39 |
+
+## `hub` has not become slower
+
+Its plug to limit had been 66 to 100 ms at 935a1abd and 68 to 212 at b90c7a6e. The seed decides that figure. These are p99s of `hub --scale 0.1 --duration 20s`, whose hub has the full size:
+
+| Seed | 935a1abd | b90c7a6e | 518ea461, with the new metrics |
+|---|---|---|---|
+| 11 | 53.7 | 53.6 | 53.4 |
+| 12 | 165.5 | 165.3 | 165.5 |
+
+The slowest arrivals agree too, at 91 and 3,047 ms. They [wait for a slow charger's cut](figures.md), which is an accepted cost, and the workload's events decide for how long. Compare `hub` only on equal seeds.
+
+## Wrong guesses
+
+- **That longer rounds would relieve saturated servers,** by merging more grants. At `--scale 0.3 --rate 11000 --server-cpus 3`, rounds of 8 and 16 ms instead of 4 saved 3 and 5% of the CPU. The second added 6 ms.
+  Doubling every interval saved 9% and added 5 ms.
+- **That a periodic check stalls the controller.** A trace had all seven workers in `checkChanges` for 18 ms. That is only where each step first allocates, and that machine lost 17% to steal.
+
+## What stands in the way
+
+- **The second commit.** A variant that took each ceiling write as committed at once, which is unsafe, had a median of 11.1 ms instead of 13.9, and a p90 of 15.2 instead of 20.5. Two safe forms were considered and not built.
+  The store could raise ceilings when it applies a rule, but it does not know the depot's other caps, and too high a ceiling makes a successor doubt an enforced one.
+  Or the leader could show the owner a rule before its commit, but a refused rule would then raise ceilings too.
+- **The CPU of a change,** for `--rate 50000 --server-cpus 9`. On the Xeon, at 12,000 changes/s, it is 47 µs in the api, 82 in the three stores, 54 in the controllers and 48 in the gateways. The profiles are flat, as after the earlier passes.
