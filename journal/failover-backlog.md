@@ -59,8 +59,13 @@ So the first changes gain nothing here. Whether lost heartbeats depose the leade
 - **The quorum check.** A leader waits 2 s for a follower that was behind at its last answer, if there is no majority without it. Any other leader would need the same catch-up. Counting a transfer's progress as contact would keep a leader that hears nothing.
 - **Yielding.** A member whose control log is over 1 s behind reads the record log and the record database at 32 kB/s. The receiver decides, so that works with a leader of v0.5.0, and when the groups have different leaders.
 
+**Pacing.** Behind a queue of 1.5 s instead of 30 ms, a catch-up loses nothing, but fills the queue that the grants to that zone share. Snapshots, and entries that were committed without their receiver, now wait for the
+[window of a site's uplink](early-updates.md), which keeps about 80 ms in the queue. Other entries bypass it, since a commit may wait for them. During the catch-up of 20 s of the peak, the slowest of 29 safety cuts
+in that zone's depots took 0.82 s without it and 0.28 s with it.
+
 ## What remains
 
+- The copy of the record database uses gRPC, so it is paced only at 32 MiB/s and by the yielding. It can put the 1 MiB of its stream's window into a queue.
 - A follower that cannot take even the minimum rate and the controllers' writes still falls behind. Status and the alert show it.
 - A follower that needs a snapshot limits nothing, since no rate would shorten that transfer.
 - A leader of v0.5.0 bounds no lag.

@@ -58,8 +58,9 @@ type Socket struct {
 	unsent []byte
 	// unsentBytes is the length of unsent, for readers that must not wait for a flush.
 	unsentBytes atomic.Int64
-	// window applies to a flush that may block.
-	window Window
+	// window applies to a flush that may block, unless bypassesWindow is set.
+	window         Window
+	bypassesWindow atomic.Bool
 }
 
 // NewSocket wraps a *net.TCPConn before its TLS handshake.
@@ -180,7 +181,7 @@ func (s *Socket) flush(mayBlock bool) (isEmpty bool, err error) {
 	pollErr := s.raw.Write(func(descriptor uintptr) (isDone bool) {
 		for err = nil; err == nil && len(rest) > 0; {
 			sentBytes := len(rest)
-			if mayBlock {
+			if mayBlock && !s.bypassesWindow.Load() {
 				sentBytes = min(sentBytes, s.waitForRoomLocked())
 			}
 			sentBytes, err = socket.Write(int(descriptor), rest[:sentBytes])

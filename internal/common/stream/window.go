@@ -121,10 +121,26 @@ func (s *Socket) measureDelivery() (delivery Delivery, isDistant bool) {
 // PaceUplink takes the context of a stream between a site and a store. Each further Send waits for a Window,
 // so that the stream fills no queue that the site's other connections share.
 func PaceUplink(ctx context.Context) {
+	setWindow(ctx, true)
+}
+
+// PaceServerLink is PaceUplink for a stream between servers.
+func PaceServerLink(ctx context.Context) {
+	setWindow(ctx, false)
+}
+
+// BypassWindow exempts a paced stream from its Window until the next call. It does not wait for a Send.
+func BypassWindow(ctx context.Context, isBypassed bool) {
+	if c, exists := ctx.Value(connectionKey{}).(*connection); exists {
+		c.socket.bypassesWindow.Store(isBypassed)
+	}
+}
+
+func setWindow(ctx context.Context, isSite bool) {
 	if c, exists := ctx.Value(connectionKey{}).(*connection); exists {
 		c.socket.mutex.Lock()
 		defer c.socket.mutex.Unlock()
-		c.socket.window = NewWindow(ctx, true)
+		c.socket.window = NewWindow(ctx, isSite)
 	}
 }
 

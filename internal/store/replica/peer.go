@@ -153,7 +153,7 @@ func (p *peerLink) run() {
 			p.replica.config.Node.Logger.Warn("cannot send to a peer", "peer", p.name, "address", p.address, "error", err)
 		}
 		p.replica.update(func() { p.replica.core.ReportUnreachable(p.name) })
-		for dropped := p.takeEnvelope(new([]byte)); dropped != nil; dropped = p.takeEnvelope(new([]byte)) {
+		for dropped, _ := p.takeEnvelope(new([]byte)); dropped != nil; dropped, _ = p.takeEnvelope(new([]byte)) {
 			p.replica.metrics.droppedMessages.Add(float64(len(dropped.Messages)))
 		}
 		_ = wait.Sleep(p.lifetime, p.replica.coreConfig.HeartbeatInterval)
@@ -169,14 +169,22 @@ func (p *peerLink) streamMessages() error {
 		return err
 	}
 	var buffer []byte // A sender has encoded an envelope when it takes the next.
-	p.sender.Store(stream.NewSender(messages, func() *replicapb.Envelope { return p.takeEnvelope(&buffer) }))
+	stream.PaceServerLink(messages.Context())
+	p.sender.Store(stream.NewSender(messages, func() *replicapb.Envelope {
+		envelope, isCatchUp := p.takeEnvelope(&buffer)
+		if envelope != nil {
+			stream.BypassWindow(messages.Context(), !isCatchUp)
+		}
+		return envelope
+	}))
 	defer p.sender.Store(nil)
 	p.flush()
 	return cmp.Or(messages.RecvMsg(&replicapb.Receipt{}), io.EOF)
 }
 
 // takeEnvelope returns nil if the queue is empty. It replaces the content of buffer by the envelope's messages.
-func (p *peerLink) takeEnvelope(buffer *[]byte) (envelope *replicapb.Envelope) {
+// An envelope of a catch-up is paced, so that it fills no queue that the heartbeats and the grants to the peer's zone share.
+func (p *peerLink) takeEnvelope(buffer *[]byte) (envelope *replicapb.Envelope, isCatchUp bool) {
 	p.takenBytes.Store(0)
 	if *buffer = (*buffer)[:0]; cap(*buffer) > 4*maxEnvelopeBytes {
 		*buffer = nil
@@ -194,12 +202,17 @@ func (p *peerLink) takeEnvelope(buffer *[]byte) (envelope *replicapb.Envelope) {
 			if envelope == nil {
 				envelope = p.replica.newEnvelope()
 			}
-			*buffer = addMessage(envelope, message, *buffer)
+			*buffer, isCatchUp = addMessage(envelope, message, *buffer), isCatchUp || hasOldEntries(message.Raft)
 		default:
-			return envelope
+			return envelope, isCatchUp
 		}
 	}
-	return envelope
+	return envelope, isCatchUp
+}
+
+// hasOldEntries reports whether message, which may be nil, starts with an entry that was committed without its receiver.
+func hasOldEntries(message *raftpb.Message) bool {
+	return len(message.GetEntries()) > 0 && message.GetIndex() < message.GetCommit()
 }
 
 // addMessage returns buffer with the encoding of message appended, to which envelope then refers.
@@ -245,6 +258,7 @@ func (p *peer) streamSnapshot(index uint64, message outgoingMessage) error {
 	if err != nil {
 		return err
 	}
+	stream.PaceServerLink(chunks.Context())
 	chunk := &replicapb.SnapshotChunk{Envelope: p.replica.newEnvelope()}
 	addMessage(chunk.Envelope, message, nil)
 	for {

@@ -7,7 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/veltra-depots/ampgrant/internal/store/core/clocksync"
+	"github.com/veltra-depots/ampgrant/internal/store/replica/consensus"
 )
 
 // stallingListener's connections stop reading after limitBytes, until ctx ends.
@@ -63,4 +68,27 @@ func TestHeartbeatsPassAnEntryThatIsStillInTransit(t *testing.T) {
 	c.waitUntil("both followers have stopped reading the entry", func() bool { return len(stalled) == followerCount })
 	require.NoError(t, leader.replica.ReadIndex(ctx))
 	require.Empty(t, leader.machine.getValues())
+}
+
+func TestOnlyCommittedEntriesArePacedAndThoseOfEndedTermsAreDropped(t *testing.T) {
+	const currentTerm, commitIndex = 5, 100
+	r := &Replica{config: Config{ReadClocks: ReadHostClocks}}
+	r.term.Store(currentTerm)
+	r.steadyClock.Store(&clocksync.Steady{})
+	link := &peerLink{peer: &peer{replica: r}, queue: make(chan outgoingMessage, 1)}
+	for name, test := range map[string]struct {
+		term, previousIndex uint64
+		isSent, isCatchUp   bool
+	}{
+		"a new entry":         {currentTerm, commitIndex, true, false},
+		"a committed entry":   {currentTerm, commitIndex - 1, true, true},
+		"an ended term's one": {currentTerm - 1, commitIndex, false, false},
+	} {
+		link.queue <- outgoingMessage{Message: consensus.Message{Raft: &raftpb.Message{
+			Type: raftpb.MsgApp.Enum(), Term: &test.term, Index: &test.previousIndex, Commit: new(uint64(commitIndex)), Entries: []*raftpb.Entry{{}},
+		}}}
+		envelope, isCatchUp := link.takeEnvelope(new([]byte))
+		assert.Equal(t, test.isSent, envelope != nil, name)
+		assert.Equal(t, test.isCatchUp, isCatchUp, name)
+	}
 }
