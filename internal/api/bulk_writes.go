@@ -136,10 +136,20 @@ func (input *bulkInput) decodeItems(caller *wire.Token) (items []bulkItem, err e
 
 func (input *bulkInput) decodeItem(text []byte, caller *wire.Token) (item bulkItem) {
 	var body struct {
+		// Entry replaces the Rule of BulkWrite, and accepts the body of a GET.
+		Entry *ruleBody `json:"rule,omitempty"`
 		client.BulkWrite
 		schema.Evidence
 	}
-	if item.notices, item.err = document.ParseJSON(text, &body, func() error { return validateBulkWrite(&body.BulkWrite) }); item.err != nil {
+	validateBody := func() (idErr error) {
+		if entry := body.Entry; entry != nil {
+			if body.Rule = &entry.Rule; entry.ID != "" && entry.ID != body.ID {
+				idErr = invalid.Errorf("rule.id", entry.ID, "differs from the id of the write")
+			}
+		}
+		return invalid.Join(idErr, validateBulkWrite(&body.BulkWrite))
+	}
+	if item.notices, item.err = document.ParseJSON(text, &body, validateBody); item.err != nil {
 		return item
 	}
 	operation := &wire.RuleOperation{Id: body.ID, IfVersion: body.IfVersion}

@@ -142,3 +142,13 @@ func TestBothFormsOfACreationAreOneRequest(t *testing.T) {
 	assert.Equal(t, sendSingly("a"), sendInBulk("a"))
 	assert.Equal(t, sendInBulk("b"), sendSingly("b"))
 }
+
+func TestBulkWriteTakesTheBodyOfAGet(t *testing.T) {
+	f := newFixture(t)
+	f.putRule("a", operatorCap)
+	saved := f.send("operator", "GET /v1/rules/a", "").body
+	results := f.send("operator", bulkRoute, `[{"id": "a", "rule": `+saved+`}, {"id": "b", "rule": `+saved+`}]`).decodeBulkResults(t)
+	assert.Nil(t, results[0].Problem)
+	require.NotNil(t, results[1].Problem)
+	assert.Equal(t, "rule.id", results[1].Problem.Field)
+}

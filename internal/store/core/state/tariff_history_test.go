@@ -11,12 +11,13 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/accounting"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 // findPriceAt returns what the owner's report at the present time charges for instant.
-func (h *harness) findPriceAt(instant time.Time) string {
+func (h *harness) findPriceAt(instant time.Time, location *time.Location) string {
 	report := &wire.EnergyReport{UnixMicros: h.now.UnixMicro(), Connectors: []*wire.ConnectorReadings{{}}}
-	accounting.AddPrices(report, h.getDepot("north").items, time.UTC)
+	accounting.AddPrices(report, h.getDepot("north").items, location)
 	index := slices.IndexFunc(report.Prices, func(price *wire.EnergyPrice) bool {
 		return price.Start <= instant.UnixMicro() && instant.UnixMicro() < price.End
 	})
@@ -57,12 +58,12 @@ func TestLateReportHasThePricesOfAPromptOne(t *testing.T) {
 			"wait": func(*rapid.T) {
 				for range 3 {
 					h.waitMinutes(1)
-					promptPrices[h.now.Add(-time.Second)] = h.findPriceAt(h.now.Add(-time.Second))
+					promptPrices[h.now.Add(-time.Second)] = h.findPriceAt(h.now.Add(-time.Second), time.UTC)
 				}
 			},
 			"": func(t *rapid.T) {
 				for instant, expected := range promptPrices {
-					require.Equal(t, expected, h.findPriceAt(instant), "%v ago", h.now.Sub(instant))
+					require.Equal(t, expected, h.findPriceAt(instant, time.UTC), "%v ago", h.now.Sub(instant))
 				}
 			},
 		})
@@ -76,6 +77,26 @@ func TestEnergyBeforeTooManyTariffsHasNoPrice(t *testing.T) {
 		h.submitWrite(newPlanningWrite(&wire.PlanningItem{Tariff: &wire.Tariff{DepotId: "north", Currency: "EUR", BaseMicrosPerKwh: new(index * 1e6)}}))
 		h.waitMinutes(1)
 	}
-	require.Equal(t, "none", h.findPriceAt(start.Add(time.Second)))
-	require.Equal(t, "50EUR", h.findPriceAt(start.Add(50*time.Minute+time.Second)))
+	require.Equal(t, "none", h.findPriceAt(start.Add(time.Second), time.UTC))
+	require.Equal(t, "50EUR", h.findPriceAt(start.Add(50*time.Minute+time.Second), time.UTC))
+}
+
+func TestKnownFaultOfATimeZoneThatChangesBeforeAReport(t *testing.T) {
+	h := newFleetHarness(t)
+	tariff := &wire.Tariff{DepotId: "north", Currency: "EUR", BaseMicrosPerKwh: new(int64(1e6))}
+	window := &wire.DailyWindow{Start: h.now.UTC().Format("15:04"), End: h.now.UTC().Add(time.Hour).Format("15:04")}
+	tariff.Windows = []*wire.PriceWindow{{Daily: window, MicrosPerKwh: 2e6}}
+	require.Nil(t, h.submitWrite(newPlanningWrite(&wire.PlanningItem{Tariff: tariff})).Refusal)
+	h.waitMinutes(2)
+	drawnAt, depot := h.now.Add(-time.Second), newDepot("north", "n1", "n2")
+	require.Equal(t, "2EUR", h.findPriceAt(drawnAt, time.UTC))
+	depot.TimeZone = "Asia/Tokyo"
+	h.putDepots(depot)
+	location, err := time.LoadLocation(depot.TimeZone)
+	require.NoError(t, err)
+	var failure error
+	if price := h.findPriceAt(drawnAt, location); price != "2EUR" {
+		failure = fmt.Errorf("expected 2EUR, got %s", price)
+	}
+	knownbug.ExpectFailure(t, "a new time zone reprices unreported energy", "got 1EUR", failure)
 }
