@@ -40,6 +40,10 @@ func TestBenchNightWritesTheTrace(t *testing.T) {
 	require.NoError(t, runCommand(""))
 	assert.Equal(t, [][2]int{{5, 16}, {20, 10}, {30, 16}}, readChanges())
 	require.NoError(t, runCommand("cost"))
-	assert.GreaterOrEqual(t, readChanges()[0][0], 60)
+	// On one phase the van could not wait, so it charges until its first sample.
+	changes := readChanges()
+	require.GreaterOrEqual(t, len(changes), 3)
+	assert.Equal(t, [][2]int{{5, 16}, {6, 0}}, changes[:2])
+	assert.GreaterOrEqual(t, changes[2][0], 60)
 	assert.ErrorContains(t, runCommand("price"), `--objective is "price"`)
 }
