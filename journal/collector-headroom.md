@@ -24,7 +24,7 @@ A change passes through an api node, two stores, a controller and up to six gate
 |---|---|
 | A fixed `GOGC` of 400 | Not built. An idle gateway would take five times its heap, and an api node with a large request would exceed the 6 GiB that the guide gives it. |
 | A longer fixed interval | Not built. It gives a heap without pointers, which is cheap to collect, as much memory as a controller's. |
-| Starting each collection by `runtime.GC`, far below the limit, so that nothing assists | Not built. The runtime starts one at 95% of the headroom at the latest, so more headroom lowers the assist ratio as well. |
+| Starting each collection by `runtime.GC`, far below the limit, so that nothing assists | Not built. Assists were under 3% of the marking in a run with scarce cores, and it would leave the idle workers. |
 | **Headroom for which collections take 1% of a core** | Chosen. It is the allocation rate times the CPU time of the latest collection times 100, from 35 to 300% of the live heap. A scarce CPU gets 300%. |
 
 One rule replaces the three of the roles. The headroom exceeds Go's default of 100% only up to a sixteenth of the memory of the machine or cgroup, so a small container keeps its earlier bound.
