@@ -37,6 +37,10 @@ type machine struct {
 	term *leaderTerm
 	// Each channel is closed and replaced on a change.
 	termChanged, directoryChanged chan struct{}
+	// depotEntries is nil from each change of state until a reader needs it. Every node reads the directory after
+	// each move of a depot, and the applier waits for those readers.
+	depotEntries      []*wire.DepotEntry
+	depotEntriesMutex sync.Mutex
 
 	// fragments belongs to the goroutine that calls Apply, Snapshot and Restore.
 	fragments  fragmentTable
@@ -123,6 +127,7 @@ func endsGroup(entry *wire.Entry) bool {
 func (m *machine) applyGroup(term *leaderTerm, group []*proposal) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.depotEntries = nil
 	entries, effects := make([]*wire.Entry, len(group)), make([]*state.Effects, 0, len(group))
 	for index, applied := range group {
 		entries[index] = applied.entry
@@ -201,7 +206,7 @@ func (m *machine) Restore(input io.Reader) error {
 	m.comparison.forgetState()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.state = restored
+	m.state, m.depotEntries = restored, nil
 	notifyChange(&m.directoryChanged)
 	return nil
 }
@@ -235,11 +240,16 @@ func readState[T any](m *machine, read func(*state.State) T) T {
 // getProvisionalTicketSeed returns a seed that only this process knows.
 var getProvisionalTicketSeed = sync.OnceValue(func() []byte { return []byte(rand.Text()) })
 
-// getDirectory also returns a channel that is closed when the directory changes.
+// getDirectory also returns a channel that is closed when the directory changes. The caller must not modify its depots.
 func (m *machine) getDirectory(recipient pki.Peer) (*wire.Directory, <-chan struct{}) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	directory := m.state.BuildDirectory(recipient.Role == pki.RoleAPI)
+	m.depotEntriesMutex.Lock()
+	if m.depotEntries == nil {
+		m.depotEntries = m.state.ListDepotEntries()
+	}
+	m.depotEntriesMutex.Unlock()
+	directory := m.state.BuildDirectoryWithDepots(m.depotEntries, recipient.Role == pki.RoleAPI)
 	if recipient.Role == pki.RoleGateway {
 		directory.TicketSalt = m.state.DeriveTicketSalt(recipient.DeviceID, getProvisionalTicketSeed())
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"log/slog"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
@@ -32,4 +34,26 @@ func TestRegistrationIsPublishedBeforeTheNextEntryIsApplied(t *testing.T) {
 
 func TestPanicInTheReplayOfAReplacedLogIsAnError(t *testing.T) {
 	require.ErrorContains(t, guardedMachine{newMachine()}.Restore(nil), "panic in the replay")
+}
+
+func TestReadersShareTheDirectorysDepotsUntilTheStateChanges(t *testing.T) {
+	m := newAdminMachine()
+	addDepot := func(id string) {
+		applied := newDepotProposal(t, id, 1)
+		applied.entry.FormatVersion = state.FormatVersion
+		require.NoError(t, m.applyGroup(nil, []*proposal{applied}))
+	}
+	listDepots := func(role pki.Role) []*wire.DepotEntry {
+		directory, _ := m.getDirectory(pki.Peer{Role: role})
+		return directory.Depots
+	}
+	addDepot("north")
+	assert.Same(t, listDepots(pki.RoleAPI)[0], listDepots(pki.RoleGateway)[0])
+
+	var snapshot bytes.Buffer
+	require.NoError(t, m.Snapshot()(&snapshot))
+	addDepot("south")
+	assert.Len(t, listDepots(pki.RoleGateway), 2)
+	require.NoError(t, m.Restore(&snapshot))
+	assert.Len(t, listDepots(pki.RoleGateway), 1)
 }
