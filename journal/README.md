@@ -149,4 +149,14 @@ then; [docs/](../docs) describes it as it is.
 - [Two Raft groups on the same members](two-groups.md)
 - [Running beside v0.5.0](version-6.md)
 - [What the fixes after v0.5.0 cost the main job](fix-costs.md)
+- [The cold start of 600,000 chargers](cold-start.md)
+- [Heap headroom by the cost of a collection](collector-headroom.md)
+- [Safety cuts beside bulk data on slow links](early-updates.md)
+- [A failover that waits for no backlog](failover-backlog.md)
+- [An outage must end with its cause](outage-recovery.md)
+- [`ready` and `on_track` as promises](readiness-promises.md)
+- [Stores on slow machines](slow-stores.md)
+- [Waits that spare CPU does not need](stage-waits.md)
+- [The gateway keeps its own TLS 1.3 record layer](tls-records.md)
+- [Refusing writes that wait in their clients](write-limiter.md)
 - [The bug entries, by area](bugs/README.md)

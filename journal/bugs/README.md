@@ -23,7 +23,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 | [Dashboard](#dashboard) | 9 |
 | [Tests and open faults](#tests-and-open-faults) | 6 |
 | [After v0.4.0](#after-v040) | 3 |
-| [After v0.5.0](#after-v050) | 168 |
+| [After v0.5.0](#after-v050) | 221 |
 
 ## OCPP: billing and the CSMS
 
@@ -472,6 +472,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 ## After v0.5.0
 
 - [A boot that the gateway had given up blocked the charger's outbox](abandoned-boot-blocks-outbox.md)
+- [A bulk write differed from the single one that it repeats](api-bulk-differs-from-single-write.md)
 - [After an incomplete restore, sign-on failed with a wrong reason](api-sign-on-hides-disabled-group.md)
 - [A sign-on could undo a revocation](api-sign-on-outlasts-revocation.md)
 - [A dead connection to the identity provider could fail every sign-on](api-sign-on-reuses-dead-connection.md)
@@ -482,6 +483,8 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [Billing facts existed only in the memory of one connection](billing-in-connection-memory.md)
 - [The bridge never read a slow Modbus meter, and warned of every refusal](bridge-slow-meter-and-repeated-warnings.md)
 - [`BulkWriter` sent a write again after its call had ended](bulk-writer-repeats-ended-call.md)
+- [The CLI showed a silent charger's connector as charging](cli-silent-charger-looks-live.md)
+- [The request timeout ended healthy event streams and long exports](client-timeout-ends-streams.md)
 - [An abandoned reading was saved after an outage](clients-abandoned-reading-arrives-late.md)
 - [A float32 error code with a fraction was reported](clients-bridge-float32-error-code.md)
 - [A broker's keepalive let the bridge report old messages](clients-bridge-imposed-keepalive.md)
@@ -489,38 +492,67 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [Other messages on a topic discarded readings](clients-bridge-other-message-drops-reading.md)
 - [A paused bridge reported old messages](clients-bridge-pause-reports-old-reading.md)
 - [A backlog had `rule.enforced` after that rule's deletion](clients-events-backlog-reorders-rule.md)
+- [A moved charger's last event was `vehicle.unplugged`](clients-events-moved-charger-ends-unplugged.md)
 - [An expired rule had no event](clients-events-omit-expired-rule.md)
 - [A departure at risk kept naming its former vehicle](clients-events-reassigned-departure-hides-risk.md)
 - [A removed depot's vehicles stayed plugged and at risk](clients-events-removed-depot-stays-plugged.md)
 - [A resumed stream used a depot's present labels](clients-events-replay-uses-present-labels.md)
 - [A stream with `tier` missed a rule of that tier](clients-events-tier-filter-misses-rule.md)
+- [One offline depot made the fleet's list of chargers fail](clients-offline-depot-fails-charger-list.md)
+- [An OpenADR report selected its depots by their present labels](clients-openadr-report-uses-present-labels.md)
+- [A limited readiness list omitted `unknown` vehicles](clients-readiness-limit-drops-unknown.md)
 - [A takeover announced a charging vehicle as not plugged in](clients-takeover-repeats-at-risk-event.md)
 - [A closed site's unreachable chargers filled a total for ever](closed-site-fills-total.md)
+- [A default profile of 0 A outlasted a setup that a restore had lost](default-profile-outlasts-lost-setup.md)
 - [The example configuration of Prometheus had three of six gateways](deploy-prometheus-omits-gateways.md)
 - [A depot's rename let a meter's fields rise without a confirmation](depot-rename-skips-meter-confirmation.md)
 - [An early remote stop reached the charger under the CSMS's transaction id](early-call-keeps-csms-id.md)
 - [Equal notifications of one second reached the CSMS as one](equal-notifications-merged.md)
 - [A gap repeated the previous event's cursor](events-gap-repeats-cursor.md)
+- [An operator could displace the events of safety rules](events-of-one-tier-displace-another.md)
 - [The repeat of an evicted write was applied twice if the client's clock was ahead](evicted-key-with-fast-clock.md)
 - [A later end of a total granted a site's current twice](extended-total-raises-budget.md)
 - [In a long outage, failed samples made the gateway disconnect a charger in a loop](failed-notifications-lock-out-charger.md)
 - [A faulty WebSocket handshake rejected an offline charger's billing messages](faulty-upgrade-rejects-billing.md)
 - [`cluster finalize` succeeded right after a store was killed](finalize-after-a-kill.md)
+- [A charged and parked van read `short` after an edit or a takeover](fleet-charged-van-reads-overdue.md)
+- [A van that moved to another charger needed its whole energy again](fleet-charger-swap-forgets-energy.md)
+- [A van at a cut-off charger read `on_track` at 0 A](fleet-cut-off-ocpp-reads-on-track.md)
+- [Six vans on two chargers were all `on_track`](fleet-expected-vehicles-share-charger.md)
+- [A brief false 100% kept an urgent van at 0 A and `ready`](fleet-false-full-sample-outlasts-correction.md)
+- [An expected van read `on_track` at a faulted charger](fleet-faulted-charger-reads-on-track.md)
+- [An objective made a van with enough time read `short`](fleet-objective-invents-shortfall.md)
+- [A van that was never plugged in read `ready`](fleet-other-session-reads-ready.md)
+- [The plan overrated chargers that are limited in watts](fleet-plan-overrates-watt-chargers.md)
+- [After a takeover, `cost` planned a single-phase van on three phases](fleet-takeover-forgets-single-phase.md)
 - [A takeover gave a finished session to another vehicle](fleet-takeover-rewrites-session-vehicle.md)
+- [A van that was unplugged just above its target read `short`](fleet-target-reached-reads-short.md)
+- [`unpriced_wh` was empty for energy without any price](fleet-unpriced-energy-omitted.md)
 - [An abandoned connection reopened a session](gateway-abandoned-connection-reopens-session.md)
 - [A gateway that reached no store kept a deleted password](gateway-cut-off-gateway-keeps-deleted-password.md)
 - [A hung password file stopped a whole gateway](gateway-hung-password-file-stalls-cuts.md)
 - [A removed charger's session stayed running](gateway-removed-charger-session-stays-running.md)
 - [Chargers trust a revoked gateway key until they can learn of it](gateway-revoked-key-stays-trusted.md)
 - [A gateway without the stored passwords called a correct one wrong](gateway-unloaded-passwords-answer-401.md)
+- [At a grid meter, a taper lowered a base load that was above its maximum](grid-meter-taper-above-maximum.md)
 - [An idle site held all of a scheduled total](idle-offline-site-takes-scheduled-total.md)
+- [Over HTTP/1.0, an aborted export passed for complete](leads-aborted-csv-passes-for-complete.md)
 - [A restore skipped a corrupt record database silently](leads-restore-skips-corrupt-records-silently.md)
 - [One flipped bit in a segment's header blocked the restore and the archiver](leads-segment-header-bit-blocks-restore.md)
 - [An owner's restart in an outage forgot that a planned charger had connected](leads-site-restart-forgets-planned-charger.md)
+- [An OCPP session lost energy if its final register was not last in the list](leads-unordered-samples-lose-energy.md)
+- [A catch-up on a slow link never ended](limits-catch-up-congests-link-and-deposes-leader.md)
+- [A follower fell behind unnoticed, so the leader's death stopped all writes](limits-lagging-follower-turns-leader-loss-into-outage.md)
+- [With slow disks, a batch delayed the safety writes of all depots](limits-link-gate-ignores-held-fragments.md)
+- [An operator's batch delayed the safety cuts of its depot](limits-operator-batch-delays-cut-of-its-depot.md)
+- [The record log took half of the link on which the control state caught up](limits-returning-follower-expires-leases.md)
 - [SIGTERM during a site's registration left its depot without an owner](limits-site-sigterm-during-registration.md)
 - [A site node that got SIGTERM could leave its depot without an owner](limits-site-sigterm-leaves-delegation-open.md)
+- [A follower without CPU delayed the election](limits-starved-follower-delays-failover.md)
+- [Lost packets between zones expired a healthy controller](lost-packets-expire-healthy-controller.md)
 - [A blocked driver charged on if the one remote stop was lost](lost-remote-stop-not-repeated.md)
 - [A low disk blocked the compaction of the history](low-disk-blocks-compaction.md)
+- [A site's lowered rating freed current that it still held](lowered-rating-frees-held-budget.md)
 - [A lowered total stayed exceeded beside an offline site](lowered-total-ignores-offline-site.md)
 - [A billing call that could not be parsed was answered and dropped](malformed-billing-call-dropped.md)
 - [Merged labels hid parts of the history without a gap](merged-labels-hide-history.md)
@@ -575,36 +607,52 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [An unreadable sector in a segment blocked the restore and the archiver](operator-segment-read-error-blocks-restore.md)
 - [A person whose groups had over 1,000 depots could not sign on](operator-sign-on-refuses-many-depots.md)
 - [The undo of a recovery dropped the bills that were answered since](operator-undone-recovery-drops-billing.md)
+- [In an overload, writes waited for seconds and none got 429](overload-queues-instead-of-refusing.md)
 - [A pause of a gateway withdrew its chargers' trust](paused-gateway-withdraws-trust.md)
 - [A charger that truthfully sampled 0 A lost its trust](paused-zero-samples-end-trust.md)
+- [`cost` paused a single-phase van until it was too late](public-cost-defers-single-phase-van.md)
+- [A van that slept through the end of its pause read `ready`](public-sleeping-van-reads-ready.md)
+- [A reported need of 60 Wh replaced a departure's 40 kWh](public-tiny-vehicle-need-replaces-roster.md)
+- [A vehicle that drew nothing kept its neighbour paused](public-vehicle-without-draw-keeps-neighbour-paused.md)
 - [A charger that emptied its queue of samples was disconnected for its rate](queued-samples-exceed-rate-limit.md)
 - [A reconnect to another gateway duplicated a billing message](reconnect-duplicates-billing.md)
 - [An edit reopened a finished session](record-edit-reopens-finished-session.md)
+- [A stopped vehicle paused its neighbours in an endless cycle](record-full-vehicle-cycles-under-plan.md)
 - [A grid meter subtracted an outdated OCPP sample](record-grid-meter-subtracts-stale-sample.md)
+- [Below a meter, an arrival waited over a minute behind later ones](record-meter-starves-ocpp-arrivals.md)
 - [A moved charger recorded no more sessions](record-moved-charger-loses-energy.md)
 - [A reconnect to a new owner repeated plug events](record-reconnect-repeats-plug-events.md)
 - [A takeover counted a running session twice](record-takeover-doubles-energy.md)
+- [A new tariff priced energy that was drawn before it was saved](record-tariff-change-reprices-energy.md)
+- [A total, a meter and a plan started and stopped a vehicle without end](record-total-and-plan-oscillate.md)
 - [A driver whom the CSMS had refused charged on after a reconnect](refusal-lost-at-reconnect.md)
 - [A copy that is relayed while the outbox is unreachable is not marked](relayed-copy-is-not-marked.md)
 - [Renaming a circuit of an offline site stopped the other depots](rename-at-offline-site-stops-others.md)
 - [A rename skipped confirmations](rename-skips-confirmation.md)
 - [A gateway that restarted in an outage of the CSMS chose the wrong OCPP version](restart-in-outage-picks-wrong-version.md)
+- [After a restore, a limit moved to other readings beside a lost high one](restore-extends-metered-limit.md)
 - [A restore renewed leases on the word of an outdated witness](restore-relies-on-outdated-witness.md)
 - [After a restore, a failed write could delete the last profile of a model with two stack levels](restore-rewrites-only-profile.md)
+- [Every lease expired, and the metric stayed at 0](scale-expired-leases-are-not-counted.md)
 - [A scheduled total gave a site 0 A](scheduled-total-gives-site-nothing.md)
 - [A refused device reached the CSMS once at each gateway](second-device-reaches-csms.md)
 - [One vehicle took its neighbour's fallback below `max_overload_seconds`](seeds-offline-division-ignores-rating.md)
+- [Sessions that a charger's firmware forgets or cannot tell apart](sessions-that-firmware-forgets.md)
 - [Sheets ignore text that they do not understand](sheets-ignore-unknown-text.md)
 - [Sheets in ordinary forms are refused](sheets-refuse-ordinary-forms.md)
+- [A person's token outlasts their membership of a group](sign-on-outlasts-membership.md)
 - [A copied or stolen site node](site-copied-or-stolen.md)
 - [A scrape of a starting site node raced with its construction](site-metrics-race.md)
+- [An offline site misses a correction of the store's clock](site-misses-clock-correction.md)
 - [A site's truthful report was clamped](site-report-clamped-below-hardware-maximum.md)
 - [A high voltage became an observed maximum](sites-grid-meter-in-watts-latches-false-maximum.md)
 - [True grid readings were refused after OCPP vehicles had tapered](sites-grid-meter-refuses-true-readings.md)
 - [The store dropped a site's spooled sessions](sites-late-spool-drops-sessions.md)
 - [A moved charger lost its spooled sessions](sites-moved-charger-loses-spooled-sessions.md)
 - [A charger that left a site's depot stayed at that site](sites-moved-charger-stays-at-site.md)
+- [An offline site priced energy by a tariff that had been replaced](sites-offline-site-prices-by-old-tariff.md)
 - [An overtaken reading replaced a slow meter's valid one](sites-overtaken-slow-reading-lowers-load.md)
+- [A site node that restarted in an outage recorded nothing](sites-restart-in-outage-loses-records.md)
 - [After a restore, a running site could not get its depot](sites-restore-with-old-lock-needs-close-site.md)
 - [A site kept fallbacks that exceeded its offline limit](sites-site-fallbacks-ignore-observed-maximum.md)
 - [A site's `kept_amps` ignored the base load](sites-site-overstates-kept-amps.md)
@@ -615,18 +663,23 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [A slow grid meter understated a constant load](sites-slow-grid-meter-understates-load.md)
 - [A slow meter's reading was stale before its bound](sites-slow-meter-stale-before-its-bound.md)
 - [Over a slow uplink no cap read `enforced`, and a site served no OCPP charger](sites-slow-uplink-never-enforced.md)
+- [Status reads blocked the grid readings of a site's depot](sites-status-reads-delay-meter-cut.md)
+- [Slow uploads of one depot delayed a safety cut in another by 39 s](slow-uploads-delay-safety-cut.md)
 - [A legal upgrade with two `Connection` lines got status 400](split-connection-header-refused.md)
 - [Stalled uploads of one depot delayed a safety cut in another by 38 s](stalled-uploads-delay-safety-cut.md)
+- [After the store's clock was set back, an exceeded cap read `enforced`](step-back-keeps-stepped-bound.md)
 - [One flipped bit made a store ignore later revocations](store-corrupt-revocation-file.md)
 - [One cut link between the two leaders blocked billing commands and backups](store-cut-link-blocks-billing-commands.md)
 - [A stopped store counted as one with room](store-dead-member-counts-as-room.md)
 - [Deleted billing messages stayed on disk for weeks](store-deleted-bills-stay-on-disk.md)
 - [Rules that ended at one instant lost their records](store-expiry-of-many-caps-drops-history.md)
 - [The audit export reported stored entries as lost](store-export-invents-audit-gap.md)
+- [Free space near 1 GiB passed the record store's leadership around](store-free-space-swings-record-leader.md)
 - [With full disks, safety writes made the stores exit](store-full-disks-end-all-stores.md)
 - [One valid batch lost its audit entries and cap history](store-large-batch-drops-history.md)
 - [One low disk blocked the whole record store](store-low-disk-on-record-leader.md)
 - [One stopped record replica blocked backups and event streams](store-one-stopped-copy-blocks-backups.md)
+- [After an outage, the first controller to return got all depots](store-outage-moves-all-depots.md)
 - [Two replacements in a row left the record store without a majority](store-removal-overtakes-record-copy.md)
 - [A takeover in an outage of the record store dropped events](store-takeover-drops-queued-events.md)
 - [A takeover in an outage of the record store dropped sessions](store-takeover-drops-queued-sessions.md)
