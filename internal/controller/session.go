@@ -215,7 +215,7 @@ func (s *session) takeRequestLocked() *wire.SessionRequest {
 		s.lastConfirmationNumber++
 		s.isHeartbeatDue, s.needsConfirmation, request.ConfirmationNumber = false, false, s.lastConfirmationNumber
 		request.AppliedConfirmationNumber = s.appliedConfirmationNumber
-		request.CpuScarcityPercent = uint32(100 * s.controller.config.Node.Batching.GetScarcity())
+		request.CpuBusyPercent = s.controller.config.Node.Batching.GetBusyPercent()
 		// S6: a confirmation counts from the moment it was started.
 		s.confirmations = append(s.confirmations, confirmation{s.lastConfirmationNumber, s.controller.readClock()})
 	}

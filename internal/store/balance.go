@@ -19,7 +19,9 @@ const (
 
 // scheduleBalanceLocked plans the step that follows an applied entry's controller commands.
 func (t *leaderTerm) scheduleBalanceLocked(commands []*wire.ControllerCommand, effects *state.Effects) {
-	t.loadCheckedAt = time.Now()
+	if t.loadCheckedAt = time.Now(); effects.DirectoryChanged {
+		t.cpuUsages.discardUsages()
+	}
 	for _, command := range commands {
 		switch {
 		case !effects.DirectoryChanged:
@@ -45,6 +47,9 @@ func (t *leaderTerm) proposeBalanceStep() {
 	t.mutex.Unlock()
 	isDue := isStepDue || isCheckDue && readState(t.machine, (*state.State).HasOverloadedController)
 	if isDue && readState(t.machine, (*state.State).CanBalance) {
-		_ = t.proposer.submitProposal(newControllerProposal(wire.ControllerCommand_ACTION_BALANCE, state.ControllerID{}), laneControl)
+		// The receivers do the work of a move, so each gets a whole step.
+		step := newControllerProposal(wire.ControllerCommand_ACTION_BALANCE, state.ControllerID{})
+		step.entry.ControllerCommands[0].MaxMovedChargerCount *= uint32(max(readState(t.machine, (*state.State).CountBalanceReceivers), 1))
+		_ = t.proposer.submitProposal(step, laneControl)
 	}
 }

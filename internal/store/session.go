@@ -215,7 +215,7 @@ func (s *session) handleRequest(request *wire.SessionRequest) error {
 	if request.ConfirmationNumber != 0 {
 		s.checkLag(request.AppliedConfirmationNumber)
 		if !s.isSite() {
-			s.term.cpuUsages.recordScarcity(s.id, request.CpuScarcityPercent, time.Now())
+			s.term.cpuUsages.recordUsage(s.id, request.CpuBusyPercent, time.Now())
 		}
 		s.requestedConfirmation.Store(request.ConfirmationNumber)
 		wait.Notify(s.hasConfirmationRequest)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -9,8 +10,11 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
-// shareInterval is long enough for a change of a share to move its depots and to show in the CPU.
-const shareInterval = 2 * time.Second
+// A share falls once the CPU has been scarce in each of shareIntervalCount intervals, which a garbage collection does not last.
+const (
+	shareInterval      = 500 * time.Millisecond
+	shareIntervalCount = 3
+)
 
 // cpuUsageTable averages the controllers' reports of their CPU over each shareInterval.
 type cpuUsageTable struct {
@@ -20,12 +24,14 @@ type cpuUsageTable struct {
 }
 
 type cpuReports struct {
-	scarcityPercentSum, count int
-	reducedAt                 time.Time
-	reductionPercent          uint32
+	busyPercentSum, count int
+	// busyPercents has the means of the latest intervals, the oldest first.
+	busyPercents     []int
+	reducedAt        time.Time
+	reductionPercent uint32
 }
 
-func (t *cpuUsageTable) recordScarcity(id state.ControllerID, scarcityPercent uint32, now time.Time) {
+func (t *cpuUsageTable) recordUsage(id state.ControllerID, busyPercent uint32, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.controllers == nil {
@@ -34,11 +40,11 @@ func (t *cpuUsageTable) recordScarcity(id state.ControllerID, scarcityPercent ui
 	if t.controllers[id] == nil {
 		t.controllers[id] = &cpuReports{reducedAt: now}
 	}
-	t.controllers[id].scarcityPercentSum += int(min(scarcityPercent, 100))
+	t.controllers[id].busyPercentSum += int(min(busyPercent, 100))
 	t.controllers[id].count++
 }
 
-// takeUsages returns nil until the interval has ended. It forgets the controllers that were silent throughout.
+// takeUsages returns nil until the interval has ended, and while a controller has too few intervals. It forgets those that were silent throughout.
 func (t *cpuUsageTable) takeUsages(now time.Time) map[state.ControllerID]fleet.CPUUsage {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -51,11 +57,29 @@ func (t *cpuUsageTable) takeUsages(now time.Time) map[state.ControllerID]fleet.C
 			delete(t.controllers, id)
 			continue
 		}
-		usages[id] = fleet.CPUUsage{ScarcityPercent: reports.scarcityPercentSum / reports.count, ReductionAge: now.Sub(reports.reducedAt)}
-		reports.scarcityPercentSum, reports.count = 0, 0
+		reports.busyPercents = append(reports.busyPercents[max(len(reports.busyPercents)+1-shareIntervalCount, 0):], reports.busyPercentSum/reports.count)
+		if reports.busyPercentSum, reports.count = 0, 0; len(reports.busyPercents) == shareIntervalCount {
+			usage := fleet.CPUUsage{LeastBusyPercent: slices.Min(reports.busyPercents), ReductionAge: now.Sub(reports.reducedAt)}
+			for _, percent := range reports.busyPercents {
+				usage.MeanBusyPercent += percent
+			}
+			usage.MeanBusyPercent /= shareIntervalCount
+			usages[id] = usage
+		}
 	}
-	t.intervalStartedAt = now
+	if t.intervalStartedAt = now; len(usages) == 0 || len(usages) < len(t.controllers) {
+		return nil
+	}
 	return usages
+}
+
+// discardUsages follows a move of depots, which has cost CPU and changed the need for it.
+func (t *cpuUsageTable) discardUsages() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, reports := range t.controllers {
+		reports.busyPercents = nil
+	}
 }
 
 func (t *cpuUsageTable) recordShareChange(command *wire.ControllerCommand, now time.Time) {
@@ -81,6 +105,7 @@ func (t *leaderTerm) proposeShareChange() {
 	}
 	command.MaxMovedChargerCount = balanceStepChargerCount
 	t.cpuUsages.recordShareChange(command, now)
+	t.cpuUsages.discardUsages()
 	t.metrics.shareChanges.Inc()
 	t.logger.Info("a controller's share of the depots follows its CPU", "controller", command.Name, "share_percent", 100-command.ShareReductionPercent)
 	_ = t.proposer.submitProposal(&proposal{entry: &wire.Entry{ControllerCommands: []*wire.ControllerCommand{command}}}, laneControl)

@@ -53,17 +53,13 @@ func (f *shareFixture) countDepots() map[string]int {
 	return counts
 }
 
-// runFor has each controller report no spare CPU while it owns more depots than its capacity.
-func (f *shareFixture) runFor(duration time.Duration, capacities map[string]int) {
+// runFor has each controller report the busy percent of its depots, beside what other processes take.
+func (f *shareFixture) runFor(duration time.Duration, percentPerDepot float64, otherPercents map[string]float64) {
 	for range duration / balanceStepInterval {
 		time.Sleep(balanceStepInterval + timerInterval)
-		counts := f.countDepots()
-		for name, capacity := range capacities {
-			var scarcityPercent uint32
-			if counts[name] > capacity {
-				scarcityPercent = 100
-			}
-			f.term.cpuUsages.recordScarcity(state.ControllerID{Name: name, Incarnation: 1}, scarcityPercent, time.Now())
+		for name, count := range f.countDepots() {
+			busyPercent := float64(count)*percentPerDepot + otherPercents[name]
+			f.term.cpuUsages.recordUsage(state.ControllerID{Name: name, Incarnation: 1}, uint32(busyPercent), time.Now())
 		}
 		f.term.proposeBalanceStep()
 		f.term.proposeShareChange()
@@ -72,37 +68,55 @@ func (f *shareFixture) runFor(duration time.Duration, capacities map[string]int)
 	}
 }
 
-func TestControllerWithoutSpareCPUOwnsFewerDepotsUntilItHasSome(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newShareFixture(t)
-		f.runFor(20*time.Second, map[string]int{"a": 100, "b": 20, "c": 100})
-		counts := f.countDepots()
-		require.InDelta(t, 17, counts["b"], 3)
-		require.InDelta(t, counts["a"], counts["c"], 1)
+func TestControllerThatLosesHalfOfItsCPUIsRelievedInOneStepUntilItHasItAgain(t *testing.T) {
+	for _, percentPerDepot := range []float64{0.7, 1, 1.3, 1.6} {
+		synctest.Test(t, func(t *testing.T) {
+			f, halfOfB := newShareFixture(t), map[string]float64{"b": 50}
+			f.runFor(5*time.Second, percentPerDepot, nil)
+			f.runFor(2500*time.Millisecond, percentPerDepot, halfOfB)
+			require.LessOrEqual(t, f.countDepots()["b"], 30)
 
-		f.runFor(time.Minute, map[string]int{"a": 100, "b": 100, "c": 100})
-		require.InDelta(t, 40, f.countDepots()["b"], 1)
-	})
+			f.runFor(3*time.Second, percentPerDepot, halfOfB)
+			counts, entryCount := f.countDepots(), len(f.log.entries)
+			require.Less(t, float64(counts["b"])*percentPerDepot+50, max(75, float64(counts["a"])*percentPerDepot+20))
+			require.InDelta(t, counts["a"], counts["c"], 1)
+			f.runFor(5*time.Minute, percentPerDepot, halfOfB)
+			require.Len(t, f.log.entries, entryCount, "no depot moves back and forth")
+
+			f.runFor(time.Minute, percentPerDepot, nil)
+			require.InDelta(t, 40, f.countDepots()["b"], 2)
+		})
+	}
 }
 
 func TestNoDepotMovesWhileAllControllersHaveOrLackCPU(t *testing.T) {
-	for _, capacity := range []int{10, 100} {
+	for _, percentPerDepot := range []float64{1, 2.5} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newShareFixture(t)
-			f.runFor(time.Minute, map[string]int{"a": capacity, "b": capacity, "c": capacity})
+			f.runFor(time.Minute, percentPerDepot, nil)
 			require.Empty(t, f.log.entries)
 		})
 	}
 }
 
-func TestControllerThatNeverHasSpareCPUKeepsSomeDepots(t *testing.T) {
+func TestNoDepotMovesForABriefLackOfCPU(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newShareFixture(t)
-		capacities := map[string]int{"a": 100, "b": -1, "c": 100}
-		f.runFor(30*time.Second, capacities)
+		for range 30 {
+			f.runFor(1900*time.Millisecond, 1, nil)
+			f.runFor(800*time.Millisecond, 1, map[string]float64{"b": 60})
+		}
+		require.Empty(t, f.log.entries)
+	})
+}
+
+func TestControllerThatNeverHasSpareCPUKeepsSomeDepots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, allOfB := newShareFixture(t), map[string]float64{"b": 100}
+		f.runFor(30*time.Second, 1, allOfB)
 		require.InDelta(t, 6, f.countDepots()["b"], 1)
 		entryCount := len(f.log.entries)
-		f.runFor(time.Minute, capacities)
+		f.runFor(time.Minute, 1, allOfB)
 		require.Len(t, f.log.entries, entryCount)
 	})
 }

@@ -39,6 +39,7 @@ type Policy struct {
 	epoch time.Time
 	// scarcityBits has a float64.
 	scarcityBits atomic.Uint64
+	busyPercent  atomic.Uint32
 }
 
 // NewPolicy returns a policy whose scarcity, from 0 to 1, is constant unless FollowUtilization runs.
@@ -58,6 +59,14 @@ func (p *Policy) GetScarcity() float64 {
 		return 0
 	}
 	return math.Float64frombits(p.scarcityBits.Load())
+}
+
+// GetBusyPercent returns the latest utilization that FollowUtilization has measured.
+func (p *Policy) GetBusyPercent() uint32 {
+	if p == nil {
+		return 0
+	}
+	return p.busyPercent.Load()
 }
 
 // GetInterval returns the current time between two batches of class. It is 0 while processors are spare.

@@ -34,7 +34,9 @@ func (p *Policy) FollowUtilization(ctx context.Context) error {
 	for err == nil && wait.Sleep(ctx, sampleInterval) == nil {
 		var current cpuTimes
 		if current, err = readCPUTimes(); err == nil {
-			p.setScarcity(filter.addSample(current.computeUtilization(previous, runtime.GOMAXPROCS(0))))
+			utilization := current.computeUtilization(previous, runtime.GOMAXPROCS(0))
+			p.setScarcity(filter.addSample(utilization))
+			p.busyPercent.Store(uint32(100 * utilization))
 			previous = current
 		}
 	}

@@ -29,7 +29,7 @@ func (m *SessionRequest) CloneVT() *SessionRequest {
 	r.Drain = m.Drain
 	r.HandOver = m.HandOver
 	r.AppliedConfirmationNumber = m.AppliedConfirmationNumber
-	r.CpuScarcityPercent = m.CpuScarcityPercent
+	r.CpuBusyPercent = m.CpuBusyPercent
 	if rhs := m.Writes; rhs != nil {
 		tmpContainer := make([]*DepotWrite, len(rhs))
 		for k, v := range rhs {
@@ -494,7 +494,7 @@ func (this *SessionRequest) EqualVT(that *SessionRequest) bool {
 	if this.AppliedConfirmationNumber != that.AppliedConfirmationNumber {
 		return false
 	}
-	if this.CpuScarcityPercent != that.CpuScarcityPercent {
+	if this.CpuBusyPercent != that.CpuBusyPercent {
 		return false
 	}
 	if len(this.Witnesses) != len(that.Witnesses) {
@@ -1266,8 +1266,8 @@ func (m *SessionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xea
 		}
 	}
-	if m.CpuScarcityPercent != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CpuScarcityPercent))
+	if m.CpuBusyPercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CpuBusyPercent))
 		i--
 		dAtA[i] = 0x38
 	}
@@ -2644,8 +2644,8 @@ func (m *SessionRequest) SizeVT() (n int) {
 	if m.AppliedConfirmationNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedConfirmationNumber))
 	}
-	if m.CpuScarcityPercent != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.CpuScarcityPercent))
+	if m.CpuBusyPercent != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CpuBusyPercent))
 	}
 	if len(m.Witnesses) > 0 {
 		for _, e := range m.Witnesses {
@@ -3347,9 +3347,9 @@ func (m *SessionRequest) UnmarshalVT(dAtA []byte) error {
 			}
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CpuScarcityPercent", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CpuBusyPercent", wireType)
 			}
-			m.CpuScarcityPercent = 0
+			m.CpuBusyPercent = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3359,7 +3359,7 @@ func (m *SessionRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.CpuScarcityPercent |= uint32(b&0x7F) << shift
+				m.CpuBusyPercent |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

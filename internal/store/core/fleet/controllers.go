@@ -228,15 +228,19 @@ func (f *Fleet) getWeight(depot *Depot) int {
 	return 1 + len(depot.Records) + int(f.DepotWork[depot.ID])
 }
 
+func (p *AssignmentPlan) sumLoads() (weight, sharePercent int) {
+	for _, load := range p.Loads {
+		weight, sharePercent = weight+load.weight, sharePercent+load.controller.getSharePercent()
+	}
+	return weight, sharePercent
+}
+
 // IsOverloaded reports whether one controller has too much more than its share of the load.
 func (p *AssignmentPlan) IsOverloaded() bool {
 	if len(p.Loads) == 0 {
 		return false
 	}
-	totalWeight, totalSharePercent := 0, 0
-	for _, load := range p.Loads {
-		totalWeight, totalSharePercent = totalWeight+load.weight, totalSharePercent+load.controller.getSharePercent()
-	}
+	totalWeight, totalSharePercent := p.sumLoads()
 	highest := slices.MaxFunc(p.Loads, compareLoads)
 	expectedWeight := totalWeight * highest.controller.getSharePercent() / totalSharePercent
 	return 100*highest.weight > toleratedLoadPercent*expectedWeight && highest.weight-expectedWeight > minExcessWeight

@@ -19,6 +19,11 @@ func (s *State) HasOverloadedController() bool {
 	return s.fleet.NewAssignmentPlan().IsOverloaded()
 }
 
+// CountBalanceReceivers returns how many controllers would get depots in a balancing. It is read-only.
+func (s *State) CountBalanceReceivers() int {
+	return s.fleet.NewAssignmentPlan().CountReceivers()
+}
+
 // FindShareChange returns the ACTION_SET_SHARE that the controllers' CPU calls for, or nil. It is read-only.
 func (s *State) FindShareChange(usages map[ControllerID]fleet.CPUUsage) *wire.ControllerCommand {
 	return s.fleet.NewAssignmentPlan().FindShareChange(usages)
