@@ -36,9 +36,29 @@ The second row surprised us. The bottleneck was the api's event loop, which gets
 
 The table was measured with a factor of two for the connections, and without the doubling. At 11,000 changes/s, about the capacity, the p99 is 243 ms and 16% are refused.
 
+## At the size at which it failed
+
+`peak --rate 50000 --server-cpus 9 --duration 15s` on 32 EPYC cores, three alternating runs on new seeds. `vcpu_wait_s` was 27 to 406 before and 17 to 140 after, for this run and one of `overload` together.
+
+| | Convergence: median; p99 | Cuts | Saved of 750,000 | 429 for operators; utilities, with the warm-up | Other failures |
+|---|---|---|---|---|---|
+| Before | 4,650 to 8,751; 5,729 to 10,590 ms | 371 to 644 ms | 527,000 to 751,000 | None | 0 to 223,000 |
+| After | 153 to 187; 490 to 778 ms | 184 to 214 ms | 344,000 to 479,000 | 343,000 to 477,000; 3,200 to 36,000 | None |
+
+The api nodes then took 2.3 to 2.6 of the nine cores instead of 1.5 to 1.9. Since that run, utilities are refused only if their writes wait longer for the store than for the node, which is not measured at this size.
+`overload` had no refused single write in either build. Its cuts took 12 to 41 ms before the kill, and 14 to 74 ms through it.
+
+## With 600,000 chargers
+
+In a run without faults, on machines with up to 50% steal, 1% of the writes got 429 and the p99 was 598 ms. The run before, on other machines, had 5.5 s and no 429.
+
+The limit failed while the store throttled operators for a lagging controller: their writes waited 4 s in the generators, and few got 429. The node went by the latency of the saved writes, which were the utilities' and fast,
+so it doubled each limit away at once. The model in `TestOperatorsAreRefusedWhileTheStoreHoldsOnlyTheirWrites` shows the same 4.6 s. Now the mean age of the writes in flight counts too.
+The first writes that the store holds still occupy their connections for its 2 s.
+
 ## Costs and what remains
 
-- An overloaded node saves fewer writes than one that queues: 8,000 a second instead of about 12,000 here, because refusals take the same cores.
+- An overloaded cluster whose api nodes share its cores saves about a third fewer writes than one that queues them, since refusals take those cores.
 - At 8,000 changes/s the servers use 95% of their two cores. The cold first second then got 7 to 4,650 refusals in four runs, where the slowest change had taken 978 ms without them. Nothing was refused later.
 - A node that cannot even refuse as fast as writes arrive still makes them wait. Nor does a refusal help a client that lacks CPU itself.
 - One exhausted pool among many idle connections shows only once the latency exceeds 0.4 s. The same holds for HTTP/2.

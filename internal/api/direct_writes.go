@@ -240,7 +240,7 @@ type directWrite struct {
 }
 
 func (w *directWrite) finishWrite(result *wire.WriteResult, err error) {
-	w.server.shedder.limiter.finishWrite(w.class, time.Since(w.startTime), err == nil && result.Refusal == nil)
+	w.server.shedder.limiter.finishWrite(w.class, w.startTime, time.Now(), err == nil && result.Refusal == nil)
 	w.respond(result, err)
 }
 

@@ -54,7 +54,7 @@ func (s *server) writeStore(ctx context.Context, caller *wire.Token, parameters 
 		return nil, errWriteLimited
 	}
 	result, err := s.store.Write(ctx, write)
-	s.shedder.limiter.finishWrite(class, time.Since(startTime), err == nil && result.Refusal == nil)
+	s.shedder.limiter.finishWrite(class, startTime, time.Now(), err == nil && result.Refusal == nil)
 	switch err := cmp.Or(err, getRefusalError(result)); {
 	case err != nil:
 		return nil, err

@@ -45,6 +45,8 @@ const (
 	rateSmoothingFactor = 0.1
 )
 
+var limiterOrigin = time.Now()
+
 var errWriteLimited = newProblem(http.StatusTooManyRequests, "the cluster is overloaded, so it refuses some routine writes; nothing was changed")
 
 // limitedClass is how a writeLimiter treats a write.
@@ -121,6 +123,8 @@ type writeSample struct {
 type writeLimiter struct {
 	mutex          sync.Mutex
 	inFlightCounts [limitedOperatorBatch]int
+	// startMicrosSum is that of the writes in flight, from limiterOrigin.
+	startMicrosSum int64
 	// operatorLimit applies to the writes of both tiers, and utilityLimit only to the utilities' own.
 	operatorLimit, utilityLimit inFlightLimit
 	refusedAt                   time.Time
@@ -169,6 +173,7 @@ func (l *writeLimiter) admitWrite(now time.Time, class limitedClass) (isAdmitted
 		return false
 	}
 	l.sample.arrivalCounts[class]++
+	l.startMicrosSum += now.Sub(limiterOrigin).Microseconds()
 	if l.inFlightCounts[class]++; l.countInFlightLocked() > l.sample.peakCount {
 		l.sample.peakCount, l.sample.utilityCount = l.countInFlightLocked(), l.inFlightCounts[limitedUtilityWrite]
 	}
@@ -212,15 +217,17 @@ func (l *writeLimiter) recordWaits(waits httploop.Waits) {
 }
 
 // finishWrite ignores the latency of a write that is not saved, which may have skipped the log or waited for a leader.
-func (l *writeLimiter) finishWrite(class limitedClass, latency time.Duration, isSaved bool) {
+func (l *writeLimiter) finishWrite(class limitedClass, startTime, now time.Time, isSaved bool) {
 	if class >= limitedOperatorBatch {
 		return
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.startMicrosSum -= startTime.Sub(limiterOrigin).Microseconds()
 	if l.inFlightCounts[class]--; !isSaved {
 		return
 	}
+	latency := now.Sub(startTime)
 	l.sample.savedCount++
 	l.sample.latencySum += latency
 	if least := &l.leastLatencies[0]; *least == 0 || latency < *least {
@@ -230,13 +237,13 @@ func (l *writeLimiter) finishWrite(class limitedClass, latency time.Duration, is
 
 func (l *writeLimiter) endSampleLocked(now time.Time) {
 	sample, duration := l.sample, now.Sub(l.sample.startTime)
-	l.sample = writeSample{startTime: now}
+	l.sample = writeSample{startTime: now, peakCount: l.countInFlightLocked(), utilityCount: l.inFlightCounts[limitedUtilityWrite]}
 	leastLatency := l.leastLatencies[0]
 	if previous := l.leastLatencies[1]; previous != 0 && (leastLatency == 0 || previous < leastLatency) {
 		leastLatency = previous
 	}
 	socketWait := sample.waitSums.Socket / time.Duration(max(sample.waitsCount, 1))
-	queueingDelay := socketWait + sample.latencySum/time.Duration(max(sample.savedCount, 1)) - 2*leastLatency
+	queueingDelay := socketWait + l.measureLatencyLocked(sample, now) - 2*leastLatency
 	// A client without a limit on its connections, or with HTTP/2, has its queue here.
 	isSaturated := sample.waitSums.Handler+sample.waitSums.Socket > saturationFactor*sample.waitSums.Client || queueingDelay > maxClientDelay
 	rate := float64(sample.arrivalCounts[limitedOperatorWrite]+sample.arrivalCounts[limitedUtilityWrite]) / duration.Seconds()
@@ -251,18 +258,32 @@ func (l *writeLimiter) endSampleLocked(now time.Time) {
 	if l.operatorLimit.isActive(now) {
 		maxDelay = maxRepeatedClientDelay
 	}
+	// A store that answers nothing is stalled, or throttles in bursts.
+	if sample.savedCount == 0 && delay >= maxDelay {
+		return
+	}
 	if !isQueueing || delay < maxDelay {
 		l.lateCount = 0
 	} else if l.lateCount++; l.lateCount == lateIntervalCount {
 		areOperatorsShed := l.operatorLimit.isActive(now) && l.operatorLimit.count == minLimit
 		l.operatorLimit.halveCount(now, sample.peakCount)
 		// No write of an operator may get a utility's refused, and refusals cost this node's CPU too.
-		isStoreBusyWithUtilities := (areOperatorsShed || l.utilityLimit.isActive(now)) && queueingDelay-socketWait > minQueueingDelay && sample.utilityCount >= max(minLimitedCount, sample.peakCount*3/4)
+		isStoreBusyWithUtilities := (areOperatorsShed || l.utilityLimit.isActive(now)) && queueingDelay-socketWait > max(minQueueingDelay, socketWait) && sample.utilityCount >= max(minLimitedCount, sample.peakCount*3/4)
 		if isStoreBusyWithUtilities || sample.arrivalCounts[limitedUtilityWrite] > sample.arrivalCounts[limitedOperatorWrite] && 2*sample.utilityCount > sample.peakCount {
 			l.utilityLimit.halveCount(now, sample.utilityCount)
 		}
 		l.lateCount = 0
 	}
+}
+
+// measureLatencyLocked also counts the age of the writes in flight, since a store may hold most of them while it saves others at once.
+func (l *writeLimiter) measureLatencyLocked(sample writeSample, now time.Time) time.Duration {
+	if sample.savedCount == 0 {
+		return 0
+	}
+	count := int64(l.countInFlightLocked())
+	meanAge := time.Duration((count*now.Sub(limiterOrigin).Microseconds()-l.startMicrosSum)/max(count, 1)) * time.Microsecond
+	return max(sample.latencySum/time.Duration(sample.savedCount), meanAge)
 }
 
 func (l *writeLimiter) recordSpareCapacityLocked(now time.Time, rate float64, queueingDelay time.Duration) {

@@ -25,10 +25,12 @@ type poolModel struct {
 	baseLatency   time.Duration
 	// isMultiplexed hides the connections' waits, as HTTP/2 does.
 	isMultiplexed bool
+	// holdsOperators makes the store refuse each operator's write after modelHoldDuration, as its throttle does.
+	holdsOperators bool
 
-	queued, inStore []modelWrite
-	idle            []modelConnection
-	writeCount      int
+	queued, inStore, held []modelWrite
+	idle                  []modelConnection
+	writeCount            int
 }
 
 type modelConnection struct {
@@ -46,7 +48,7 @@ type modelResult struct {
 	maxDelay      time.Duration
 }
 
-const modelTurnaround = 5 * time.Millisecond
+const modelTurnaround, modelHoldDuration = 5 * time.Millisecond, 2 * time.Second
 
 func newPoolModel(connectionCount int) *poolModel {
 	return &poolModel{now: time.Unix(1, 0), utilityTenths: 2, baseLatency: 5 * time.Millisecond, idle: make([]modelConnection, connectionCount)}
@@ -64,9 +66,18 @@ func (m *poolModel) runFor(duration time.Duration, offeredRate, servedRate int) 
 		}
 		for count := 0; count < servedRate && len(m.inStore) > 0 && m.now.Sub(m.inStore[0].startedAt) >= m.baseLatency; count++ {
 			saved := m.inStore[0]
-			m.limiter.finishWrite(saved.class, m.now.Sub(saved.startedAt), true)
+			m.limiter.finishWrite(saved.class, saved.startedAt, m.now, true)
 			m.inStore, m.idle = m.inStore[1:], append(m.idle, modelConnection{saved.startedAt, m.now})
 			result.savedCount, result.maxDelay = result.savedCount+1, max(result.maxDelay, m.now.Sub(saved.scheduledAt))
+		}
+		for ; len(m.held) > 0 && m.now.Sub(m.held[0].startedAt) >= modelHoldDuration; m.held = m.held[1:] {
+			m.limiter.finishWrite(m.held[0].class, m.held[0].startedAt, m.now, false)
+			m.idle = append(m.idle, modelConnection{m.held[0].startedAt, m.now})
+		}
+		// A connection is freed now and then, since the throttle admits a few writes.
+		if len(m.held) > 0 && m.now.UnixMilli()%20 == 0 {
+			m.limiter.finishWrite(m.held[0].class, m.held[0].startedAt, m.now, false)
+			m.held, m.idle = m.held[1:], append(m.idle, modelConnection{m.held[0].startedAt, m.now})
 		}
 		for len(m.queued) > 0 && len(m.idle) > 0 && m.now.Sub(m.idle[0].answeredAt) >= modelTurnaround {
 			write, connection := m.queued[0], m.idle[0]
@@ -74,11 +85,14 @@ func (m *poolModel) runFor(duration time.Duration, offeredRate, servedRate int) 
 			if !m.isMultiplexed && !connection.answeredAt.IsZero() {
 				m.limiter.recordWaits(httploop.Waits{Handler: connection.answeredAt.Sub(connection.startedAt), Client: m.now.Sub(connection.answeredAt)})
 			}
-			if write.startedAt = m.now; m.limiter.admitWrite(m.now, write.class) {
-				m.inStore = append(m.inStore, write)
-			} else {
+			switch write.startedAt = m.now; {
+			case !m.limiter.admitWrite(m.now, write.class):
 				m.idle = append(m.idle, modelConnection{m.now, m.now})
 				result.refusedCounts[write.class]++
+			case m.holdsOperators && write.class == limitedOperatorWrite:
+				m.held = append(m.held, write)
+			default:
+				m.inStore = append(m.inStore, write)
 			}
 		}
 	}
@@ -139,6 +153,17 @@ func TestBacklogOfALongOutageIsGoneWithinFiveSeconds(t *testing.T) {
 	result := model.runFor(10*time.Second, 10, 12)
 	assert.Zero(t, result.refusedCounts)
 	assert.Less(t, result.maxDelay, time.Second)
+}
+
+func TestOperatorsAreRefusedWhileTheStoreHoldsOnlyTheirWrites(t *testing.T) {
+	model := newPoolModel(1000)
+	model.runFor(5*time.Second, 10, 15)
+	model.holdsOperators = true
+	model.runFor(modelHoldDuration+500*time.Millisecond, 10, 15) // Until then, the first held writes occupy nearly all connections.
+	result := model.runFor(3*time.Second, 10, 15)
+	assert.Less(t, result.maxDelay, time.Second)
+	assert.Greater(t, result.savedCount, 3*2000*9/10)
+	assert.Zero(t, result.refusedCounts[limitedUtilityWrite])
 }
 
 func TestClientThatWaitsOnlyForDistantStoresIsNotRefused(t *testing.T) {
