@@ -38,4 +38,6 @@ So the grace period costs a cut in a dead controller's depot the usual 250 ms of
 
 ## What remains
 
+After a partition of 3.4 s, writes resumed 2.5 s later, against 0.3 s after one of 7 s. The watches' connections survive so short a one, and wait for their next retransmission. No controller timed out.
+
 The leader knows only the cuts of its own term. One that an earlier leader saved, for a controller that does not return from the outage, waits for the end of the grace period.

@@ -37,3 +37,16 @@ The p99 of the whole runs, which includes the first reductions, was 61, 47 and 6
 
 A first pair at `--scale 0.4 --rate 4000`, with three busy loops, showed no gain: 53 ms against 78. The servers then used most of the seven cores, so probably no controller had CPU to spare.
 The slow controller keeps 5% of the depots, whose changes still set the p99.
+
+## One step instead of several
+
+With 600,000 chargers, a share took four reductions and up to 14 s to fall from 100 to 23%. The scarcity is 1 from 80% on and 0 up to 55%, so it could not size a step, and nothing moved beside peers that were 62% busy.
+
+| | Before | Now |
+|---|---|---|
+| Signal | The scarcity, smoothed, over 2 s | The utilization in each of three intervals of 0.5 s, none of them during a move |
+| Condition | 75 points of scarcity above one peer | At least 75% busy, and 20 points above the peers' mean |
+| Step | 30% | What closes 80% of that gap, by the cost of work that the peers show. At most 60% |
+| Moves | 10,000 chargers a second | As many for each receiver |
+
+Halving at once was not built. By calculation, two controllers that each need 75% of a machine would then swap roles for ever. The increase ends at 55%, which leaves 20 points of hysteresis.

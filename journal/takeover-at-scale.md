@@ -79,3 +79,20 @@ With 60,000 chargers, one run each: `outage` took 409 ms and its cuts 374, both 
 `BenchmarkDepotWithAMillionRules` takes 2.3 s on a busy Xeon: 0.6 s to decode the rules, 0.9 s to index them by id and 0.5 s by effect. The store needs about another second.
 Doing all of that in parallel would at best double the 250,000 rules that fit into a second, so the [known fault](../docs/known-faults.md) would stay. A cut could only overtake the update under a version that its
 owner does not have, which S9 forbids, or under the former owner's, which the new one does not know. Neither is built.
+
+## A takeover on a slow machine
+
+With 600,000 chargers on machines with up to 50% steal, a frozen controller gave a **median** of 4.3 s for six seconds, and cuts of 2.1 s.
+
+| Survivor | Idle before | Chargers that it got | Idle in the takeover |
+|---|---|---|---|
+| 25 to 50% steal | 32% | 90,000 | 6% |
+| The second | 51% | 64,000 | 32% |
+| The third | 55% | 31,000 | 56% |
+
+The first lagged for 5 s, so the leader throttled all operators to 600 writes a second. That did not end the lag, which writes had not caused, and it delayed the changes of the two thirds of the fleet that had not moved.
+
+- **An expiry divides the depots by idle CPU,** times each share. Before, it levelled the loads, which gives most to the controller that had been relieved. The balancing levels them later, in steps.
+- **For 5 s after a large takeover or a new stream, late steps throttle only operators' batches.** A stream that is applied late still throttles as before, since cuts wait behind it.
+
+Both have deterministic tests. Neither has been measured at that size.

@@ -61,7 +61,9 @@ type session struct {
 	broadcast    wideBroadcast
 	// startedDepots has the epochs that the current update has started.
 	startedDepots []*depot
-	largeWork     workSlots
+	// takeoverEndsAt is when late work counts as a lag again. Only the receiver uses it.
+	takeoverEndsAt time.Duration
+	largeWork      workSlots
 	// sender is that of the latest stream. It is replaced under mutex.
 	sender atomic.Pointer[stream.Sender[wire.SessionRequest]]
 
@@ -73,6 +75,7 @@ type session struct {
 	confirmations             []confirmation
 	lastConfirmationNumber    uint64
 	appliedConfirmationNumber uint64
+	isTakeoverLate            bool
 	needsConfirmation         bool
 	isHeartbeatDue            bool
 	confirmedAt               time.Duration
@@ -214,7 +217,7 @@ func (s *session) takeRequestLocked() *wire.SessionRequest {
 	if confirms {
 		s.lastConfirmationNumber++
 		s.isHeartbeatDue, s.needsConfirmation, request.ConfirmationNumber = false, false, s.lastConfirmationNumber
-		request.AppliedConfirmationNumber = s.appliedConfirmationNumber
+		request.AppliedConfirmationNumber, request.IsTakeoverLate = s.appliedConfirmationNumber, s.isTakeoverLate
 		request.CpuBusyPercent = s.controller.config.Node.Batching.GetBusyPercent()
 		// S6: a confirmation counts from the moment it was started.
 		s.confirmations = append(s.confirmations, confirmation{s.lastConfirmationNumber, s.controller.readClock()})
@@ -273,6 +276,9 @@ func (s *session) receiveUpdates(stream storeclient.SessionStream) error {
 		receivedAt := s.controller.readClock()
 		s.controller.health.updateStartedAt.Store(int64(receivedAt))
 		s.controller.timeline.RecordAges(s.openedAt, update.RevisionAges)
+		if update.Complete {
+			s.expectLateWork()
+		}
 		s.controller.applyUpdate(update, inlineBudget)
 		s.revision = max(s.revision, update.Revision)
 		s.controller.handleSiteUpdate(update)
@@ -307,7 +313,10 @@ func (s *session) resolveConfirmation(number uint64) (startedAt time.Duration, i
 	if position < 0 {
 		return 0, false
 	}
-	if s.confirmedAt = s.confirmations[position].startedAt; !s.largeUpdates.isOverdue(s.controller.readClock()) && !s.controller.health.areStepsLate.Load() {
+	now := s.controller.readClock()
+	isLate := s.largeUpdates.isOverdue(now) || s.controller.health.areStepsLate.Load()
+	s.confirmedAt, s.isTakeoverLate = s.confirmations[position].startedAt, isLate && now < s.takeoverEndsAt
+	if !isLate || s.isTakeoverLate {
 		s.appliedConfirmationNumber = number
 	}
 	roundTrip := s.controller.readClock() - s.confirmedAt

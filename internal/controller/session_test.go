@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/pki/pkitest"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
 )
 
@@ -58,6 +60,31 @@ func TestHeartbeatNamesTheLatestAppliedConfirmation(t *testing.T) {
 	require.Zero(t, takeHeartbeat().AppliedConfirmationNumber)
 	s.resolveConfirmation(first.ConfirmationNumber)
 	require.Equal(t, first.ConfirmationNumber, takeHeartbeat().AppliedConfirmationNumber)
+}
+
+func TestLateStepsAreNoLagDuringALargeTakeover(t *testing.T) {
+	localNode := nodetest.New(t, pkitest.New(t), pki.RoleController, "controller-1")
+	synctest.Test(t, func(t *testing.T) {
+		c := newController(Config{Node: localNode, Reconciler: reconciler.DefaultConfig}, nil)
+		c.health.areStepsLate.Store(true)
+		takeOver := func(depotCount int) (isLagging, isTakeoverLate bool) {
+			update := &wire.SessionUpdate{}
+			for index := range depotCount {
+				update.Depots = append(update.Depots, newAssignment(fmt.Sprint("depot-", c.countDepots()+index), 1))
+			}
+			c.applyUpdate(update, 0)
+			number := takeHeartbeat(c.session).ConfirmationNumber
+			c.session.resolveConfirmation(number)
+			request := takeHeartbeat(c.session)
+			time.Sleep(maxTakeoverDuration)
+			return request.AppliedConfirmationNumber != number, request.IsTakeoverLate
+		}
+		for _, depotCount := range []int{40, 0, 1, 10} {
+			isLagging, isTakeoverLate := takeOver(depotCount)
+			require.Equal(t, depotCount < 10, isLagging, depotCount)
+			require.Equal(t, depotCount >= 10, isTakeoverLate, depotCount)
+		}
+	})
 }
 
 func TestWritesShareARequestOnlyWhileTheStoreIsSlow(t *testing.T) {

@@ -13,6 +13,10 @@ const (
 	maxUnfencedPercent = 10
 	// takeoverAllocationPercent is what the takeover of a depot allocates, relative to what remains of that.
 	takeoverAllocationPercent = 200
+	// For maxTakeoverDuration after it has got minLargeTakeoverPercent of its depots at once, or a new stream, a controller's late
+	// work is not caused by writes. Throttling single writes would delay those of all depots. See journal/takeover-at-scale.md.
+	minLargeTakeoverPercent = 10
+	maxTakeoverDuration     = 5 * time.Second
 )
 
 // takeover is the epochs that one update has started. Each of their chargers needs a fence, for which changes
@@ -27,10 +31,16 @@ type takeover struct {
 func (c *Controller) startTakeover() {
 	if len(c.session.startedDepots) > 0 {
 		t := &takeover{controller: c, depots: c.session.startedDepots, startedAt: c.readClock()}
-		c.session.startedDepots = nil
+		if c.session.startedDepots = nil; 100*len(t.depots) >= minLargeTakeoverPercent*c.countDepots() {
+			c.session.expectLateWork()
+		}
 		node.PostponeCollection(takeoverAllocationPercent * len(t.depots) / max(c.countDepots()-len(t.depots), 1))
 		time.AfterFunc(tickPeriod, t.checkFences)
 	}
+}
+
+func (s *session) expectLateWork() {
+	s.takeoverEndsAt = s.controller.readClock() + maxTakeoverDuration
 }
 
 func (t *takeover) checkFences() {

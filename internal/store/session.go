@@ -215,6 +215,9 @@ func (s *session) handleRequest(request *wire.SessionRequest) error {
 	if request.ConfirmationNumber != 0 {
 		s.checkLag(request.AppliedConfirmationNumber)
 		if !s.isSite() {
+			if request.IsTakeoverLate {
+				s.term.proposer.prepareTakeover()
+			}
 			s.term.cpuUsages.recordUsage(s.id, request.CpuBusyPercent, time.Now())
 		}
 		s.requestedConfirmation.Store(request.ConfirmationNumber)

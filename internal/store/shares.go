@@ -1,12 +1,14 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/fleet"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
@@ -26,7 +28,9 @@ type cpuUsageTable struct {
 type cpuReports struct {
 	busyPercentSum, count int
 	// busyPercents has the means of the latest intervals, the oldest first.
-	busyPercents     []int
+	busyPercents []int
+	// idlePercent is smoothed over about 2 s, and 0 before the first interval has ended.
+	idlePercent      int
 	reducedAt        time.Time
 	reductionPercent uint32
 }
@@ -58,6 +62,8 @@ func (t *cpuUsageTable) takeUsages(now time.Time) map[state.ControllerID]fleet.C
 			continue
 		}
 		reports.busyPercents = append(reports.busyPercents[max(len(reports.busyPercents)+1-shareIntervalCount, 0):], reports.busyPercentSum/reports.count)
+		idlePercent := max(100-reports.busyPercentSum/reports.count, 1)
+		reports.idlePercent = (3*cmp.Or(reports.idlePercent, idlePercent) + idlePercent) / 4
 		if reports.busyPercentSum, reports.count = 0, 0; len(reports.busyPercents) == shareIntervalCount {
 			usage := fleet.CPUUsage{LeastBusyPercent: slices.Min(reports.busyPercents), ReductionAge: now.Sub(reports.reducedAt)}
 			for _, percent := range reports.busyPercents {
@@ -71,6 +77,27 @@ func (t *cpuUsageTable) takeUsages(now time.Time) map[state.ControllerID]fleet.C
 		return nil
 	}
 	return usages
+}
+
+func (t *cpuUsageTable) getIdlePercents() map[string]uint32 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	percents := map[string]uint32{}
+	for id, reports := range t.controllers {
+		if reports.idlePercent > 0 {
+			percents[id.Name] = uint32(reports.idlePercent)
+		}
+	}
+	return percents
+}
+
+// newExpiry divides the controller's depots by idle CPU, since a takeover lasts as long as its slowest part.
+func (t *leaderTerm) newExpiry(id state.ControllerID) *proposal {
+	expiry := newControllerProposal(wire.ControllerCommand_ACTION_EXPIRE, id)
+	if !migrate.EqualControllerShares.AppliesTo(readState(t.machine, (*state.State).GetClusterVersion)) {
+		expiry.entry.ControllerCommands[0].IdlePercents = t.cpuUsages.getIdlePercents()
+	}
+	return expiry
 }
 
 // discardUsages follows a move of depots, which has cost CPU and changed the need for it.

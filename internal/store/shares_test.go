@@ -89,6 +89,16 @@ func TestControllerThatLosesHalfOfItsCPUIsRelievedInOneStepUntilItHasItAgain(t *
 	}
 }
 
+func TestTakeoverIsDividedByIdleCPU(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newShareFixture(t)
+		f.runFor(5*time.Second, 0.25, map[string]float64{"b": 60})
+		require.NoError(t, f.term.proposer.submitProposal(f.term.newExpiry(state.ControllerID{Name: "c", Incarnation: 1}), laneControl))
+		require.NoError(t, f.machine.Apply(f.log.entries))
+		require.Equal(t, map[string]int{"a": 70, "b": 50}, f.countDepots())
+	})
+}
+
 func TestNoDepotMovesWhileAllControllersHaveOrLackCPU(t *testing.T) {
 	for _, percentPerDepot := range []float64{1, 2.5} {
 		synctest.Test(t, func(t *testing.T) {

@@ -223,7 +223,7 @@ func (t *leaderTerm) expireControllers() {
 		t.metrics.controllerExpiries.Inc()
 		t.proposer.prepareTakeover()
 		// After a failure, takeExpired returns the controller again one timeout later.
-		_ = t.proposer.submitProposal(newControllerProposal(wire.ControllerCommand_ACTION_EXPIRE, id), laneControl)
+		_ = t.proposer.submitProposal(t.newExpiry(id), laneControl)
 	}
 }
 

@@ -95,6 +95,18 @@ func newTotalWrite(amps int32) *wire.Write {
 	return newRuleWrite(1, &wire.Rule{Tier: "utility", Scope: &wire.Scope{Fleet: true}, TotalMaxAmps: &amps})
 }
 
+func TestLateTakeoverThrottlesOnlyOperatorsBatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newWriteFixture(t)
+		require.NoError(t, f.session.handleRequest(&wire.SessionRequest{ConfirmationNumber: 1, IsTakeoverLate: true}))
+		for range 100 {
+			require.True(t, f.isProposed(wire.Priority_PRIORITY_OPERATOR, newRuleWrite(1, nil)))
+		}
+		f.submitWrite(wire.Priority_PRIORITY_OPERATOR, newRuleWrite(100, nil))
+		require.False(t, f.isProposed(wire.Priority_PRIORITY_OPERATOR, newRuleWrite(100, nil)))
+	})
+}
+
 func TestLaggingControllerThrottlesOnlyRoutineWrites(t *testing.T) {
 	const operator, utility, safety = wire.Priority_PRIORITY_OPERATOR, wire.Priority_PRIORITY_UTILITY, wire.Priority_PRIORITY_SAFETY
 	synctest.Test(t, func(t *testing.T) {

@@ -524,6 +524,8 @@ type ControllerCommand struct {
 	// For ACTION_HAND_OVER, from version 6 on. If not empty, only these depots move, in this order, and only to these controllers.
 	DepotIds       []string `protobuf:"bytes,9,rep,name=depot_ids,json=depotIds,proto3" json:"depot_ids,omitempty"`
 	SuccessorNames []string `protobuf:"bytes,10,rep,name=successor_names,json=successorNames,proto3" json:"successor_names,omitempty"`
+	// For ACTION_EXPIRE, from version 6 on. If not empty, the depots are divided by the idle CPU of the remaining controllers, by name.
+	IdlePercents map[string]uint32 `protobuf:"bytes,11,rep,name=idle_percents,json=idlePercents,proto3" json:"idle_percents,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// For ACTION_REGISTER of a site node.
 	Site          *Site `protobuf:"bytes,40,opt,name=site,proto3" json:"site,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -626,6 +628,13 @@ func (x *ControllerCommand) GetDepotIds() []string {
 func (x *ControllerCommand) GetSuccessorNames() []string {
 	if x != nil {
 		return x.SuccessorNames
+	}
+	return nil
+}
+
+func (x *ControllerCommand) GetIdlePercents() map[string]uint32 {
+	if x != nil {
+		return x.IdlePercents
 	}
 	return nil
 }
@@ -872,7 +881,7 @@ const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\bkey_hash\x18\x05 \x01(\fR\akeyHash\x12\x1b\n" +
 	"\tbody_hash\x18\x06 \x01(\x06R\bbodyHash\x123\n" +
 	"\arefusal\x18\a \x01(\v2\x19.ampgrant.wire.v1.RefusalR\arefusal\x120\n" +
-	"\x14released_body_hashes\x18\b \x03(\x06R\x12releasedBodyHashes\"\x84\x05\n" +
+	"\x14released_body_hashes\x18\b \x03(\x06R\x12releasedBodyHashes\"\xa1\x06\n" +
 	"\x11ControllerCommand\x12B\n" +
 	"\x06action\x18\x01 \x01(\x0e2*.ampgrant.wire.v1.ControllerCommand.ActionR\x06action\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -885,8 +894,12 @@ const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\x17share_reduction_percent\x18\b \x01(\rR\x15shareReductionPercent\x12\x1b\n" +
 	"\tdepot_ids\x18\t \x03(\tR\bdepotIds\x12'\n" +
 	"\x0fsuccessor_names\x18\n" +
-	" \x03(\tR\x0esuccessorNames\x12*\n" +
-	"\x04site\x18( \x01(\v2\x16.ampgrant.wire.v1.SiteR\x04site\"\xad\x01\n" +
+	" \x03(\tR\x0esuccessorNames\x12Z\n" +
+	"\ridle_percents\x18\v \x03(\v25.ampgrant.wire.v1.ControllerCommand.IdlePercentsEntryR\fidlePercents\x12*\n" +
+	"\x04site\x18( \x01(\v2\x16.ampgrant.wire.v1.SiteR\x04site\x1a?\n" +
+	"\x11IdlePercentsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xad\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fACTION_REGISTER\x10\x01\x12\x10\n" +
@@ -926,7 +939,7 @@ func file_ampgrant_wire_v1_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_ampgrant_wire_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ampgrant_wire_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_ampgrant_wire_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_ampgrant_wire_v1_entry_proto_goTypes = []any{
 	(ControllerCommand_Action)(0), // 0: ampgrant.wire.v1.ControllerCommand.Action
 	(*Entry)(nil),                 // 1: ampgrant.wire.v1.Entry
@@ -936,49 +949,51 @@ var file_ampgrant_wire_v1_entry_proto_goTypes = []any{
 	(*ExpectedNode)(nil),          // 5: ampgrant.wire.v1.ExpectedNode
 	(*DepotWork)(nil),             // 6: ampgrant.wire.v1.DepotWork
 	(*Fragment)(nil),              // 7: ampgrant.wire.v1.Fragment
-	nil,                           // 8: ampgrant.wire.v1.DepotWork.ChangeCountsEntry
-	(*DepotWrite)(nil),            // 9: ampgrant.wire.v1.DepotWrite
-	(*CapGap)(nil),                // 10: ampgrant.wire.v1.CapGap
-	(*LostEpoch)(nil),             // 11: ampgrant.wire.v1.LostEpoch
-	(*Revocations)(nil),           // 12: ampgrant.wire.v1.Revocations
-	(*FactPosition)(nil),          // 13: ampgrant.wire.v1.FactPosition
-	(*RecordGroupChange)(nil),     // 14: ampgrant.wire.v1.RecordGroupChange
-	(*NodeKey)(nil),               // 15: ampgrant.wire.v1.NodeKey
-	(*EpochWitness)(nil),          // 16: ampgrant.wire.v1.EpochWitness
-	(*ClockUpdate)(nil),           // 17: ampgrant.wire.v1.ClockUpdate
-	(*SiteContact)(nil),           // 18: ampgrant.wire.v1.SiteContact
-	(*Write)(nil),                 // 19: ampgrant.wire.v1.Write
-	(*Refusal)(nil),               // 20: ampgrant.wire.v1.Refusal
-	(*Site)(nil),                  // 21: ampgrant.wire.v1.Site
+	nil,                           // 8: ampgrant.wire.v1.ControllerCommand.IdlePercentsEntry
+	nil,                           // 9: ampgrant.wire.v1.DepotWork.ChangeCountsEntry
+	(*DepotWrite)(nil),            // 10: ampgrant.wire.v1.DepotWrite
+	(*CapGap)(nil),                // 11: ampgrant.wire.v1.CapGap
+	(*LostEpoch)(nil),             // 12: ampgrant.wire.v1.LostEpoch
+	(*Revocations)(nil),           // 13: ampgrant.wire.v1.Revocations
+	(*FactPosition)(nil),          // 14: ampgrant.wire.v1.FactPosition
+	(*RecordGroupChange)(nil),     // 15: ampgrant.wire.v1.RecordGroupChange
+	(*NodeKey)(nil),               // 16: ampgrant.wire.v1.NodeKey
+	(*EpochWitness)(nil),          // 17: ampgrant.wire.v1.EpochWitness
+	(*ClockUpdate)(nil),           // 18: ampgrant.wire.v1.ClockUpdate
+	(*SiteContact)(nil),           // 19: ampgrant.wire.v1.SiteContact
+	(*Write)(nil),                 // 20: ampgrant.wire.v1.Write
+	(*Refusal)(nil),               // 21: ampgrant.wire.v1.Refusal
+	(*Site)(nil),                  // 22: ampgrant.wire.v1.Site
 }
 var file_ampgrant_wire_v1_entry_proto_depIdxs = []int32{
 	2,  // 0: ampgrant.wire.v1.Entry.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
 	3,  // 1: ampgrant.wire.v1.Entry.writes:type_name -> ampgrant.wire.v1.ClientWrite
-	9,  // 2: ampgrant.wire.v1.Entry.depot_writes:type_name -> ampgrant.wire.v1.DepotWrite
+	10, // 2: ampgrant.wire.v1.Entry.depot_writes:type_name -> ampgrant.wire.v1.DepotWrite
 	4,  // 3: ampgrant.wire.v1.Entry.controller_commands:type_name -> ampgrant.wire.v1.ControllerCommand
 	5,  // 4: ampgrant.wire.v1.Entry.put_nodes:type_name -> ampgrant.wire.v1.ExpectedNode
 	6,  // 5: ampgrant.wire.v1.Entry.depot_work:type_name -> ampgrant.wire.v1.DepotWork
 	7,  // 6: ampgrant.wire.v1.Entry.fragment:type_name -> ampgrant.wire.v1.Fragment
-	10, // 7: ampgrant.wire.v1.Entry.commit_stall:type_name -> ampgrant.wire.v1.CapGap
-	11, // 8: ampgrant.wire.v1.Entry.lost_epochs:type_name -> ampgrant.wire.v1.LostEpoch
-	12, // 9: ampgrant.wire.v1.Entry.lost_revocations:type_name -> ampgrant.wire.v1.Revocations
-	13, // 10: ampgrant.wire.v1.Entry.stored_facts:type_name -> ampgrant.wire.v1.FactPosition
-	13, // 11: ampgrant.wire.v1.Entry.dropped_facts:type_name -> ampgrant.wire.v1.FactPosition
-	14, // 12: ampgrant.wire.v1.Entry.record_group_change:type_name -> ampgrant.wire.v1.RecordGroupChange
-	15, // 13: ampgrant.wire.v1.Entry.put_node_keys:type_name -> ampgrant.wire.v1.NodeKey
-	16, // 14: ampgrant.wire.v1.Entry.witnesses:type_name -> ampgrant.wire.v1.EpochWitness
-	17, // 15: ampgrant.wire.v1.Entry.clock_update:type_name -> ampgrant.wire.v1.ClockUpdate
-	18, // 16: ampgrant.wire.v1.Entry.site_contacts:type_name -> ampgrant.wire.v1.SiteContact
-	19, // 17: ampgrant.wire.v1.ClientWrite.write:type_name -> ampgrant.wire.v1.Write
-	20, // 18: ampgrant.wire.v1.ClientWrite.refusal:type_name -> ampgrant.wire.v1.Refusal
+	11, // 7: ampgrant.wire.v1.Entry.commit_stall:type_name -> ampgrant.wire.v1.CapGap
+	12, // 8: ampgrant.wire.v1.Entry.lost_epochs:type_name -> ampgrant.wire.v1.LostEpoch
+	13, // 9: ampgrant.wire.v1.Entry.lost_revocations:type_name -> ampgrant.wire.v1.Revocations
+	14, // 10: ampgrant.wire.v1.Entry.stored_facts:type_name -> ampgrant.wire.v1.FactPosition
+	14, // 11: ampgrant.wire.v1.Entry.dropped_facts:type_name -> ampgrant.wire.v1.FactPosition
+	15, // 12: ampgrant.wire.v1.Entry.record_group_change:type_name -> ampgrant.wire.v1.RecordGroupChange
+	16, // 13: ampgrant.wire.v1.Entry.put_node_keys:type_name -> ampgrant.wire.v1.NodeKey
+	17, // 14: ampgrant.wire.v1.Entry.witnesses:type_name -> ampgrant.wire.v1.EpochWitness
+	18, // 15: ampgrant.wire.v1.Entry.clock_update:type_name -> ampgrant.wire.v1.ClockUpdate
+	19, // 16: ampgrant.wire.v1.Entry.site_contacts:type_name -> ampgrant.wire.v1.SiteContact
+	20, // 17: ampgrant.wire.v1.ClientWrite.write:type_name -> ampgrant.wire.v1.Write
+	21, // 18: ampgrant.wire.v1.ClientWrite.refusal:type_name -> ampgrant.wire.v1.Refusal
 	0,  // 19: ampgrant.wire.v1.ControllerCommand.action:type_name -> ampgrant.wire.v1.ControllerCommand.Action
-	21, // 20: ampgrant.wire.v1.ControllerCommand.site:type_name -> ampgrant.wire.v1.Site
-	8,  // 21: ampgrant.wire.v1.DepotWork.change_counts:type_name -> ampgrant.wire.v1.DepotWork.ChangeCountsEntry
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	8,  // 20: ampgrant.wire.v1.ControllerCommand.idle_percents:type_name -> ampgrant.wire.v1.ControllerCommand.IdlePercentsEntry
+	22, // 21: ampgrant.wire.v1.ControllerCommand.site:type_name -> ampgrant.wire.v1.Site
+	9,  // 22: ampgrant.wire.v1.DepotWork.change_counts:type_name -> ampgrant.wire.v1.DepotWork.ChangeCountsEntry
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_entry_proto_init() }
@@ -1001,7 +1016,7 @@ func file_ampgrant_wire_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_entry_proto_rawDesc), len(file_ampgrant_wire_v1_entry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

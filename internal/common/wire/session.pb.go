@@ -45,6 +45,8 @@ type SessionRequest struct {
 	Witnesses []*EpochWitness `protobuf:"bytes,141,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	// With a confirmation_number: how busy the CPUs that the controller may use have been in the last 100 ms, steal included.
 	CpuBusyPercent uint32 `protobuf:"varint,7,opt,name=cpu_busy_percent,json=cpuBusyPercent,proto3" json:"cpu_busy_percent,omitempty"`
+	// With a confirmation_number: the stream is applied in time, but the work of a takeover is late. The store throttles operators' batches.
+	IsTakeoverLate bool `protobuf:"varint,8,opt,name=is_takeover_late,json=isTakeoverLate,proto3" json:"is_takeover_late,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -133,6 +135,13 @@ func (x *SessionRequest) GetCpuBusyPercent() uint32 {
 		return x.CpuBusyPercent
 	}
 	return 0
+}
+
+func (x *SessionRequest) GetIsTakeoverLate() bool {
+	if x != nil {
+		return x.IsTakeoverLate
+	}
+	return false
 }
 
 type SessionOpen struct {
@@ -1468,7 +1477,7 @@ var File_ampgrant_wire_v1_session_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\n" +
-	"\x1eampgrant/wire/v1/session.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1fampgrant/wire/v1/planning.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1bampgrant/wire/v1/site.proto\x1a\x1campgrant/wire/v1/total.proto\"\x8c\x03\n" +
+	"\x1eampgrant/wire/v1/session.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1fampgrant/wire/v1/planning.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1bampgrant/wire/v1/site.proto\x1a\x1campgrant/wire/v1/total.proto\"\xb6\x03\n" +
 	"\x0eSessionRequest\x121\n" +
 	"\x04open\x18\x01 \x01(\v2\x1d.ampgrant.wire.v1.SessionOpenR\x04open\x12/\n" +
 	"\x13confirmation_number\x18\x02 \x01(\x04R\x12confirmationNumber\x124\n" +
@@ -1477,7 +1486,8 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\thand_over\x18\x05 \x01(\bR\bhandOver\x12>\n" +
 	"\x1bapplied_confirmation_number\x18\x06 \x01(\x04R\x19appliedConfirmationNumber\x12=\n" +
 	"\twitnesses\x18\x8d\x01 \x03(\v2\x1e.ampgrant.wire.v1.EpochWitnessR\twitnesses\x12(\n" +
-	"\x10cpu_busy_percent\x18\a \x01(\rR\x0ecpuBusyPercentJ\x04\bF\x10G\"\xc4\x02\n" +
+	"\x10cpu_busy_percent\x18\a \x01(\rR\x0ecpuBusyPercent\x12(\n" +
+	"\x10is_takeover_late\x18\b \x01(\bR\x0eisTakeoverLateJ\x04\bF\x10G\"\xc4\x02\n" +
 	"\vSessionOpen\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +

@@ -30,6 +30,7 @@ func (m *SessionRequest) CloneVT() *SessionRequest {
 	r.HandOver = m.HandOver
 	r.AppliedConfirmationNumber = m.AppliedConfirmationNumber
 	r.CpuBusyPercent = m.CpuBusyPercent
+	r.IsTakeoverLate = m.IsTakeoverLate
 	if rhs := m.Writes; rhs != nil {
 		tmpContainer := make([]*DepotWrite, len(rhs))
 		for k, v := range rhs {
@@ -495,6 +496,9 @@ func (this *SessionRequest) EqualVT(that *SessionRequest) bool {
 		return false
 	}
 	if this.CpuBusyPercent != that.CpuBusyPercent {
+		return false
+	}
+	if this.IsTakeoverLate != that.IsTakeoverLate {
 		return false
 	}
 	if len(this.Witnesses) != len(that.Witnesses) {
@@ -1265,6 +1269,16 @@ func (m *SessionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xea
 		}
+	}
+	if m.IsTakeoverLate {
+		i--
+		if m.IsTakeoverLate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.CpuBusyPercent != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CpuBusyPercent))
@@ -2647,6 +2661,9 @@ func (m *SessionRequest) SizeVT() (n int) {
 	if m.CpuBusyPercent != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CpuBusyPercent))
 	}
+	if m.IsTakeoverLate {
+		n += 2
+	}
 	if len(m.Witnesses) > 0 {
 		for _, e := range m.Witnesses {
 			l = e.SizeVT()
@@ -3364,6 +3381,26 @@ func (m *SessionRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTakeoverLate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTakeoverLate = bool(v != 0)
 		case 141:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Witnesses", wireType)

@@ -1,6 +1,7 @@
 """Helpers for the cases about outages and overload. They use the cluster of limits_network without its packet relay."""
 
 import collections
+import contextlib
 import json
 import os
 import subprocess
@@ -94,3 +95,16 @@ class ChangeProbe:
 def get_recovery_seconds(results):
     """Return the start offset of the last change of ChangeProbe.stop that failed or took over 1 s, or 0."""
     return max((offset for offset, status, seconds in results if status != 200 or seconds > 1), default=0)
+
+
+@contextlib.contextmanager
+def occupy_cpu(cpu, process_count):
+    """Run process_count busy loops on cpu until the block ends."""
+    loops = [subprocess.Popen(["taskset", "-c", str(cpu), "sh", "-c", "while :; do :; done"]) for _ in range(process_count)]
+    try:
+        yield
+    finally:
+        for loop in loops:
+            loop.kill()
+        for loop in loops:
+            loop.wait()

@@ -27,6 +27,8 @@ const (
 	shareRecoveryDelay   = 30 * time.Second
 	// A controller with less than receivingLoadPercent of its share of the load gets depots in a balancing.
 	receivingLoadPercent = 98
+	// minIdlePercent is what a takeover gets of a saturated machine, at the expense of other work.
+	minIdlePercent = 10
 )
 
 // CPUUsage is what the leader knows of a controller's CPU.
@@ -89,6 +91,26 @@ func computeReducedShare(load *ControllerLoad, loads []*ControllerLoad, usages m
 	movedWeight := closedGapPercent * gapPercent * peerWeight * peerCount / (100 * max(peerBusySum, 1) * (peerCount + 1))
 	keptWeight := max(load.weight-movedWeight, load.weight*minKeptPercent/100)
 	return min(max(peerSharePercent*keptWeight/max(peerWeight+load.weight-keptWeight, 1), minSharePercent), sharePercent)
+}
+
+// AssignUnownedByIdleCPU divides the unowned depots in proportion to each controller's idle CPU times its share, whatever it owns already.
+func (p *AssignmentPlan) AssignUnownedByIdleCPU(idlePercents map[string]uint32) {
+	if len(p.Loads) == 0 {
+		return
+	}
+	getCapacity := func(load *ControllerLoad) int {
+		return max(int(idlePercents[load.controller.ID.Name]), minIdlePercent) * load.controller.getSharePercent()
+	}
+	addedWeights := map[*ControllerLoad]int{}
+	slices.SortFunc(p.unowned, p.fleet.compareHeaviestFirst)
+	for _, depot := range p.unowned {
+		weight := p.fleet.getWeight(depot)
+		successor := slices.MinFunc(p.Loads, func(a, b *ControllerLoad) int {
+			return cmp.Or(cmp.Compare((addedWeights[a]+weight)*getCapacity(b), (addedWeights[b]+weight)*getCapacity(a)), compareLoads(a, b))
+		})
+		addedWeights[successor] += weight
+		p.assignDepot(depot, successor)
+	}
 }
 
 // CountReceivers returns the number of controllers that have less than their share of the load.

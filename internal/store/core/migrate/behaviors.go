@@ -131,7 +131,7 @@ const (
 	SimilarVehicleIDs = Behavior(Version5)
 	// UnpairedRenames compares a renamed circuit in only some of its fields, and recognizes a removed depot only by its ids.
 	UnpairedRenames = Behavior(Version5)
-	// EqualControllerShares knows no ACTION_SET_SHARE, so each controller has the same share of the depots.
+	// EqualControllerShares knows neither ACTION_SET_SHARE nor idle_percents, so each controller has the same share of the depots.
 	EqualControllerShares = Behavior(Version5)
 	// UnselectiveHandOvers knows neither depot_ids nor successor_names in an ACTION_HAND_OVER.
 	UnselectiveHandOvers = Behavior(Version5)

@@ -56,7 +56,11 @@ func (s *State) applyControllerCommand(command *wire.ControllerCommand) {
 		return
 	}
 	plan := s.fleet.NewAssignmentPlan()
-	plan.AssignUnowned()
+	if len(command.IdlePercents) > 0 {
+		plan.AssignUnownedByIdleCPU(command.IdlePercents)
+	} else {
+		plan.AssignUnowned()
+	}
 	if isRegistration && !command.DefersBalancing || isResumption || isBalanceStep || isShareChange {
 		plan.BalanceLoads(int(command.MaxMovedChargerCount))
 	}
