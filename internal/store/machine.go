@@ -248,8 +248,9 @@ func (m *machine) getDirectory(recipient pki.Peer) (*wire.Directory, <-chan stru
 	if m.depotEntries == nil {
 		m.depotEntries = m.state.ListDepotEntries()
 	}
+	depotEntries := m.depotEntries
 	m.depotEntriesMutex.Unlock()
-	directory := m.state.BuildDirectoryWithDepots(m.depotEntries, recipient.Role == pki.RoleAPI)
+	directory := m.state.BuildDirectoryWithDepots(depotEntries, recipient.Role == pki.RoleAPI)
 	if recipient.Role == pki.RoleGateway {
 		directory.TicketSalt = m.state.DeriveTicketSalt(recipient.DeviceID, getProvisionalTicketSeed())
 	}
