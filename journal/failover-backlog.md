@@ -10,7 +10,7 @@ All runs are single ones, with 1,800 or 3,000 chargers at 5,000 changes/s, on fo
 ## Whose lag matters
 
 A successor needs the logs of a majority without the leader, but only its own state. So one slow state machine of three limits nothing: the [election](slow-stores.md) prefers the other follower.
-Its unapplied entries stay in its memory, so it has a looser bound of 10 s. A follower that refused appends instead would be useless in just the failover that needs its log.
+Its unapplied entries stay in its memory, so it has a bound of 1 GiB. A follower that refused appends instead would be useless in just the failover that needs its log.
 
 A lag is the age of the oldest entry that the fastest state machine has applied and this member lacks. Every member keeps that history, so a new leader has it at once, and an entry that takes all members long causes no lag.
 The round trip and two write latencies are subtracted, since a lower rate would not shorten them.
@@ -36,6 +36,19 @@ A control follower also sent those batches when its own record replica was stale
 | 4 Mbit/s, 30 ms of queue | Over 100 s; 1,863 | 0.63 s; 0 | About 3,400 after, with the link 98% busy |
 
 The lag stayed between 0.2 and 0.5 s behind the rate limit, and between 0.2 and 0.9 s with random loss.
+
+### What 600,000 chargers showed
+
+The first version also bounded the apply lag of every follower of the majority, at 10 s in the control group and 20 s in the record group, and held a record batch for up to 5 s. It had two runs on 16 machines, of which two stores lost up to 60% and 25% to steal.
+
+| Observation | Change |
+|---|---|
+| One or both record followers were 20 to 70 s behind in applying. **Wrong guess:** we took the stores' batches for most of that work. With them nearly stopped, the lag went on growing, so the controllers' reports alone were too much. The facts piled up in the control state instead, whose snapshot grew from 87 to 275 MB in 30 s. After 90 s their queue was full, and operators waited for 8 s | The record group bounds only the lag of the logs, and a batch waits for at most 1 s |
+| The queue then shrank faster than batches could leave, so facts were probably dropped. The control leader's own record replica was 28 s behind | A record replica that is 10 s behind counts as missing, so [the control leader hands over](two-groups.md) |
+| A control follower with 50% steal was up to 7 s behind in applying, while the other was current. It would soon have limited the operators for no gain in a failover | Its bound is one of memory |
+| The faster control follower was briefly 0.3 to 0.4 s behind. The limit was active in 2 of 31 samples, and refused no write | Its bound is 500 ms |
+
+These changes have not run at that size.
 
 ## The catch-up
 
@@ -66,6 +79,7 @@ in that zone's depots took 0.82 s without it and 0.28 s with it.
 ## What remains
 
 - The copy of the record database uses gRPC, so it is paced only at 32 MiB/s and by the yielding. It can put the 1 MiB of its stream's window into a queue.
+- Nothing bounds how far the record followers lag in applying. If both do, a failover of the record store waits for one of them, and their unapplied entries fill their memory. Status and the alert show it. Only fewer or cheaper reports would help.
 - A follower that cannot take even the minimum rate and the controllers' writes still falls behind. Status and the alert show it.
 - A follower that needs a snapshot limits nothing, since no rate would shorten that transfer.
 - A leader of v0.5.0 bounds no lag.

@@ -17,9 +17,9 @@ The runs below are single ones of `peak`, with 1,200 to 6,000 chargers. One stor
 | The threads' wait for a processor, from `schedstat` | **Wrong guess:** we expected about 0 on a quiet machine. It was 40 to 50% on cores that were 30% busy, probably because threads wake each other on one core. Two busy loops gave 85% |
 | **That wait, weighted by the [scarcity](adaptive-batching.md), with steal as a share of the busy time** | Chosen. Quiet members had 0 to 7%, and the leader beside two loops 74 to 85% |
 
-A leader hands over after three windows of 0.5 s in which it lost 20 points more than a follower has for 10 s. Two rules stop flapping:
+A leader hands over after three windows of 0.5 s in which it lost 30 points more than a follower has for 10 s. Two rules stop flapping:
 
-- A successor leads for at least 10 s, since steal moves between machines within seconds.
+- For a minute, a successor needs 45 points, since steal moves between machines within seconds.
 - A leader subtracts the least by which its loss has exceeded its own as a follower. Its load causes that part, and would at any successor. Such a load thus moves the leadership once. The rule for missed ticks tries each member every 5 minutes instead.
 
 | Fault | Before: median; p99 of each second | After |
@@ -28,7 +28,9 @@ A leader hands over after three windows of 0.5 s in which it lost 20 points more
 | The leader runs for 20 ms of every 40 | 9 to 14; 30 to 51 ms, without end | 7 to 11; 50 to 54 ms for 2 s, and then normal |
 | The leader is beside two busy loops, and the followers on saturated cores | | No handover, since all lose about 80% |
 
-Steal itself could not be injected here. Only a unit test covers its arithmetic.
+Those runs had a margin of 20 points and a tenure of 10 s. **That flapped** with 600,000 chargers: two stores whose steal moved between 0 and 25% traded the leadership six times in three minutes, and a second run had five handovers, of which one followed an injected fault.
+Each took 20 to 50 ms, and the one under load in the first run had a worst second of 487 ms. The differences at those handovers were 20 to 29 points, and once 31. So the margins are now 30 and 45, which have not run at that size.
+The store with 50% steal read 72 to 86%, and was not chosen while it did. In the second run the leader froze beside it, and the other follower won the next term. A leader whose CPU was halved handed over after 1.7 s.
 
 ## The frozen leader beside a slow follower
 

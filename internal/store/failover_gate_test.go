@@ -29,3 +29,13 @@ func TestLaggingFollowerSlowsOnlyRoutineLanesAndStopsNone(t *testing.T) {
 		}
 	})
 }
+
+func TestRecordReplicaLagsFromTenSecondsUntilItHasCaughtUp(t *testing.T) {
+	var actual []bool
+	isLagging := false
+	for _, seconds := range []time.Duration{0, 9, 11, 9, 2, 0, 9} {
+		isLagging = isRecordReplicaLagging(isLagging, seconds*time.Second)
+		actual = append(actual, isLagging)
+	}
+	assert.Equal(t, []bool{false, false, true, true, true, false, false}, actual)
+}

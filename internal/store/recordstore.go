@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/facts"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 	"github.com/veltra-depots/ampgrant/internal/store/records"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
@@ -31,12 +32,18 @@ func (s *server) newRecordStore(config Config) *records.Store {
 
 // publishReplicaReadiness tells each of the member's two replicas whether the other is ready, until ctx ends.
 func (s *server) publishReplicaReadiness(ctx context.Context) {
-	for wait.Sleep(ctx, readinessInterval) == nil {
-		s.replica.SetOtherReplicaReady(s.records.IsReady())
+	for isLagging := false; wait.Sleep(ctx, readinessInterval) == nil; {
 		if recordReplica := s.records.GetReplica(); recordReplica != nil {
 			recordReplica.SetOtherReplicaReady(s.replica.CheckReady() == nil)
+			isLagging = isRecordReplicaLagging(isLagging, recordReplica.GetStatus().Lag)
 		}
+		s.replica.SetOtherReplicaReady(s.records.IsReady() && !isLagging)
 	}
+}
+
+// isRecordReplicaLagging holds from a lag at which a control leader could soon take the record store for down, until that has ended.
+func isRecordReplicaLagging(wasLagging bool, lag time.Duration) bool {
+	return lag > facts.StallTimeout*2/3 || wasLagging && lag > staleRecordsTimeout
 }
 
 // recordControl implements records.Control.

@@ -11,13 +11,14 @@ import (
 )
 
 const (
-	// maxFailoverWait is well below the time after which the control leader takes the record store for down, and drops facts.
-	maxFailoverWait          = 5 * time.Second
+	// maxFailoverWait leaves the facts 1 to 6 MB/s, since their batches grow with their queues. The controllers' reports alone
+	// may be too much for a follower, and waiting facts enlarge the control state.
+	maxFailoverWait          = time.Second
 	failoverRoomPollInterval = 10 * time.Millisecond
 )
 
-// waitForFailoverRoom delays the stores' batches while a follower that a failover needs is behind. They are most of the log,
-// and the control state's queues then make routine writes wait. Other commands come from queues that overflow. See journal/failover-backlog.md.
+// waitForFailoverRoom delays the stores' batches while a follower that a failover needs is behind. If that lasts,
+// the control state's queues make routine writes wait. Other commands come from queues that overflow. See journal/failover-backlog.md.
 func waitForFailoverRoom(ctx context.Context, measureRoom func() int, caller pki.Peer, commands []*wire.RecordCommand) error {
 	if caller.Role != pki.RoleStore || !slices.ContainsFunc(commands, func(command *wire.RecordCommand) bool { return command.GetBatch() != nil }) {
 		return nil

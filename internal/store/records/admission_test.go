@@ -20,7 +20,7 @@ func TestOnlyTheStoresBatchesWaitForALaggingFollower(t *testing.T) {
 		lagDuration, expectedWait time.Duration
 	}{
 		"a batch without a lag":      {pki.RoleStore, batch, 0, 0},
-		"a batch until the lag ends": {pki.RoleStore, batch, time.Second, time.Second},
+		"a batch until the lag ends": {pki.RoleStore, batch, maxFailoverWait / 2, maxFailoverWait / 2},
 		"a batch in an endless lag":  {pki.RoleStore, batch, time.Hour, maxFailoverWait},
 		"a gateway's command":        {pki.RoleGateway, &wire.RecordCommand{}, time.Hour, 0},
 	} {

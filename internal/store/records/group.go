@@ -124,6 +124,7 @@ func (g *group) buildReplicaConfig(groupPath string) replica.Config {
 		ElectionTimeout:       g.getElectionTimeout(),
 		SnapshotLogBytes:      cmp.Or(g.config.CheckpointLogBytes, defaultCheckpointLogBytes),
 		FollowerRetainedBytes: followerRetainedBytes,
+		LimitsOnlyLogLag:      true,
 		FollowsRemovals:       true,
 		Group: &replica.Group{
 			ID:           g.id,

@@ -59,8 +59,8 @@ type Config struct {
 	OnLeadership func(Leadership)
 	// ComparesStates is set if the state machine records checksums and effects. The replica is then not ready without a Proof.
 	ComparesStates bool
-	// These two are as in consensus.Config.
-	CollectsEntries, FollowsRemovals bool
+	// These three are as in consensus.Config.
+	CollectsEntries, FollowsRemovals, LimitsOnlyLogLag bool
 	// ReadClocks defaults to ReadHostClocks.
 	ReadClocks func() HostClocks
 
@@ -86,6 +86,7 @@ func (c Config) buildCoreConfig() (consensus.Config, error) {
 		SnapshotLogBytes:      cmp.Or(c.SnapshotLogBytes, defaultSnapshotLogBytes),
 		ComparesStates:        c.ComparesStates,
 		CollectsEntries:       c.CollectsEntries,
+		LimitsOnlyLogLag:      c.LimitsOnlyLogLag,
 		FollowsRemovals:       c.FollowsRemovals,
 		FollowerRetainedBytes: c.FollowerRetainedBytes,
 		Random:                newRandom(),

@@ -18,9 +18,11 @@ const (
 	recentWindowCount = 3
 	lossWindowCount   = 20
 	// minLossAdvantagePercent is how many points less a successor must lose.
-	minLossAdvantagePercent = 20
-	// minTenureTimeouts is how long, in election timeouts, a member that was handed the leadership keeps it despite a loss.
-	minTenureTimeouts = 40
+	minLossAdvantagePercent = 30
+	// Steal moves between machines within seconds. So for minTenureTimeouts election timeouts, a member that was
+	// handed the leadership needs tenurePenaltyPercent points more.
+	minTenureTimeouts    = 240
+	tenurePenaltyPercent = 15
 )
 
 type cpuLossState struct {
@@ -77,18 +79,21 @@ func losesLessCPU(peerStatus *replicapb.PeerStatus, percent uint32) bool {
 // transferIfSlow hands over from a leader that keeps losing CPU to a voter that would lose clearly less.
 func (n *Node) transferIfSlow() (hasTransferred bool) {
 	c := &n.cpuLoss
-	if c.leadingWindowCount < recentWindowCount || n.now < c.retryTime || n.wasHandedLeadership(minTenureTimeouts*n.config.ElectionTimeout) {
+	if c.leadingWindowCount < recentWindowCount || n.now < c.retryTime {
 		return false
 	}
-	percent := slices.Min(c.percents[:recentWindowCount])
+	percent, discountPercent := slices.Min(c.percents[:recentWindowCount]), c.loadPercent
+	if n.wasHandedLeadership(minTenureTimeouts * n.config.ElectionTimeout) {
+		discountPercent += tenurePenaltyPercent
+	}
 	successor := n.findSuccessorAmong(func(candidate *replicapb.PeerStatus) bool {
-		return losesLessCPU(candidate, percent-min(percent, c.loadPercent)) && n.canServeAsWell(candidate) && candidate.GetStallPercent() < starvedStallPercent &&
+		return losesLessCPU(candidate, percent-min(percent, discountPercent)) && n.canServeAsWell(candidate) && candidate.GetStallPercent() < starvedStallPercent &&
 			(n.isDiskFull || !candidate.GetIsDiskFull()) && (n.otherReplica.isLacking || !candidate.GetLacksOtherReplica())
 	})
 	if successor == nil {
 		return false
 	}
-	c.retryTime = n.now + minTenureTimeouts*n.config.ElectionTimeout
+	c.retryTime = n.now + lossWindowCount*CPUWindowTimeouts*n.config.ElectionTimeout
 	n.config.Logger.Warningf("this member loses %d%% of its CPU time, and another %d%%", percent, successor.GetCpuLossPercent())
 	n.transferLeadership(successor)
 	return true

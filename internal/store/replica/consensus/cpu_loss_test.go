@@ -47,6 +47,9 @@ func TestLeaderWithHalfOfItsCPUHandsOverOnceToTheFasterFollower(t *testing.T) {
 func TestCPULossMovesNoLeadershipWithoutAGain(t *testing.T) {
 	for name, getPercent := range map[string]func(*scenario, *machine) int{
 		"all members lose as much": func(s *scenario, _ *machine) int { return 30 + s.random.IntN(40) },
+		"the leader loses a little more": func(s *scenario, m *machine) int {
+			return map[*machine]int{s.leader: 20}[m] + 15 + s.random.IntN(10)
+		},
 		"the leader's losses are brief": func(s *scenario, m *machine) int {
 			if m == s.leader && s.now/cpuWindow%4 < recentWindowCount-1 {
 				return 90
@@ -67,9 +70,9 @@ func TestLossThatTheLeadersLoadCausesMovesLeadershipOnce(t *testing.T) {
 }
 
 func TestLossThatMovesBetweenMachinesMovesLeadershipOncePerTenure(t *testing.T) {
-	const duration = time.Minute
+	const duration = 3 * time.Minute
 	s := newScenario(t, 3)
-	count := s.countElectionsWithLoss(duration, s.selectLoss(60, func(m *machine) bool { return m == s.machines[s.now/(2500*time.Millisecond)%3] }))
+	count := s.countElectionsWithLoss(duration, s.selectLoss(50, func(m *machine) bool { return m == s.machines[s.now/(2500*time.Millisecond)%3] }))
 	assert.Positive(t, count)
 	assert.LessOrEqual(t, count, int(duration/(minTenureTimeouts*electionTimeout)))
 }
@@ -124,4 +127,13 @@ func TestSlowFollowerWithTheLongerLogHandsOverAtOnce(t *testing.T) {
 	s.killAndDisconnect(s.leader)
 	assert.Less(t, s.measureFailover(), electionTimeout)
 	assert.Same(t, fast, s.findLeader())
+}
+
+func TestSuccessorThatLosesMostOfItsCPUHandsOverWithinItsTenure(t *testing.T) {
+	s := newScenario(t, 3)
+	for range 2 {
+		s.countElectionsWithLoss(15*time.Second, func(*machine) int { return 0 })
+		leader := s.findLeader()
+		assert.Equal(t, 1, s.countElectionsWithLoss(recentWindowCount*cpuWindow, s.selectLoss(70, func(m *machine) bool { return m == leader })))
+	}
 }

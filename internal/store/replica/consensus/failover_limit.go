@@ -14,10 +14,13 @@ import (
 // A commit waits only for the fastest followers, but the next leader needs a majority without this one. So while a follower of
 // that majority stays behind, its progress earns the credit for routine proposals. See journal/failover-backlog.md.
 
+// defaultMaxUnappliedFollowerBytes applies to a follower that need not become the leader. Its lag costs only the memory of those entries.
+const defaultMaxUnappliedFollowerBytes = 1 << 30
+
 // These count election timeouts.
 const (
-	// maxSpareApplyLagTimeouts applies to a follower that need not become the leader. It bounds the entries in that follower's memory.
-	maxSpareApplyLagTimeouts = 40
+	// A state machine lags further in a snapshot or a collection than a log does, and gains faster once the leader has failed.
+	maxLogLagTimeouts, maxApplyLagTimeouts = 1, 2
 	// lagOnsetTimeouts is how long a lag must last. A lost packet or a burst causes a shorter one.
 	lagOnsetTimeouts = 2
 	// limitReleaseTimeouts is how long a limit outlasts the lag and any lack of credit.
@@ -77,9 +80,13 @@ func (n *Node) updateFailoverLimits() {
 		clear(limits[:])
 		return
 	}
-	n.updateFailoverLimit(&limits[0], stored[majorityCount-1], timeout)
-	n.updateFailoverLimit(&limits[1], applied[0], timeout)
-	n.updateFailoverLimit(&limits[2], applied[majorityCount-1], maxSpareApplyLagTimeouts*timeout)
+	log, successor, spare := stored[majorityCount-1], applied[0], applied[majorityCount-1]
+	n.updateFailoverLimit(&limits[0], log, log.lag > maxLogLagTimeouts*timeout)
+	if n.config.LimitsOnlyLogLag {
+		return
+	}
+	n.updateFailoverLimit(&limits[1], successor, successor.lag > maxApplyLagTimeouts*timeout)
+	n.updateFailoverLimit(&limits[2], spare, n.applier.appliedBytes-n.lags.estimateBytes(spare.index) > cmp.Or(n.config.MaxUnappliedFollowerBytes, defaultMaxUnappliedFollowerBytes))
 }
 
 // listFollowerPositions covers the running voters to which a leader streams its entries, the most advanced first.
@@ -102,13 +109,13 @@ func (n *Node) listFollowerPositions() (stored, applied []logPosition) {
 	return stored, applied
 }
 
-func (n *Node) updateFailoverLimit(limit *failoverLimit, position logPosition, maxLag time.Duration) {
+func (n *Node) updateFailoverLimit(limit *failoverLimit, position logPosition, isLagging bool) {
 	previous, timeout := limit.position, n.config.ElectionTimeout
 	if previous.name == "" {
 		previous, limit.currentTime = position, n.now
 	}
 	limit.position = position
-	hasAdvanced, isLagging, creditRatio := position.index > previous.index, position.lag > maxLag, laggingCreditRatio
+	hasAdvanced, creditRatio := position.index > previous.index, laggingCreditRatio
 	if !isLagging {
 		limit.currentTime, creditRatio = n.now, probingCreditRatio
 	}

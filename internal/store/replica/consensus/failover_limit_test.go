@@ -75,11 +75,15 @@ func TestFollowersThatNoFailoverWaitsForLimitNothing(t *testing.T) {
 	}{
 		"one link of five members": {5, func(_ *scenario, m *machine) { m.linkBytesPerSecond = loadBytesPerSecond / 2 }},
 		"one state machine":        {3, func(_ *scenario, m *machine) { m.applyBytesPerSecond = loadBytesPerSecond / 2 }},
-		"a slow fsync":             {3, func(_ *scenario, m *machine) { m.maxWriteLatency = 2 * electionTimeout }},
-		"a hung disk":              {3, func(_ *scenario, m *machine) { m.maxWriteLatency = time.Hour }},
-		"a freeze and its end":     {3, func(s *scenario, m *machine) { m.process.resumeTime = s.now + 2*time.Second }},
-		"a one-way cut":            {3, func(s *scenario, m *machine) { s.blockLinks([]*machine{s.leader}, []*machine{m}) }},
-		"a long round trip":        {3, func(s *scenario, _ *machine) { s.network.minDelay = zoneRoundTrip / 2 }},
+		"all state machines of a group that limits only its log": {3, func(s *scenario, _ *machine) {
+			s.leader.process.config.LimitsOnlyLogLag = true
+			s.followers[0].applyBytesPerSecond, s.followers[1].applyBytesPerSecond = loadBytesPerSecond/2, loadBytesPerSecond/2
+		}},
+		"a slow fsync":         {3, func(_ *scenario, m *machine) { m.maxWriteLatency = 2 * electionTimeout }},
+		"a hung disk":          {3, func(_ *scenario, m *machine) { m.maxWriteLatency = time.Hour }},
+		"a freeze and its end": {3, func(s *scenario, m *machine) { m.process.resumeTime = s.now + 2*time.Second }},
+		"a one-way cut":        {3, func(s *scenario, m *machine) { s.blockLinks([]*machine{s.leader}, []*machine{m}) }},
+		"a long round trip":    {3, func(s *scenario, _ *machine) { s.network.minDelay = zoneRoundTrip / 2 }},
 		"a catch-up that gains on the log": {3, func(s *scenario, m *machine) {
 			m.process.resumeTime, m.linkBytesPerSecond = s.now+time.Second, 2*loadBytesPerSecond
 			m.linkFreeTime = m.process.resumeTime
@@ -97,11 +101,13 @@ func TestLagOfOneStateMachineIsShownAndBounded(t *testing.T) {
 	s := newLoadScenario(t, 3)
 	slow := s.followers[0]
 	slow.applyBytesPerSecond = loadBytesPerSecond / 5
+	s.leader.process.config.MaxUnappliedFollowerBytes = 20 * loadBytesPerSecond
 	s.offerLoad(5 * time.Second)
 	assert.InDelta(t, 4, s.getMemberStatus(slow).Lag.Seconds(), 0.5)
 	assert.InDelta(t, 4, slow.process.GetStatus().Lag.Seconds(), 0.5)
 	assert.Less(t, s.getMemberStatus(s.followers[1]).Lag, 2*heartbeatInterval)
-	s.offerLoad(10 * time.Second)
+	assert.Greater(t, s.offerLoad(15*time.Second), 0.99, "only the follower's memory bounds that lag")
+	s.offerLoad(8 * time.Second)
 	assert.Less(t, s.offerLoad(time.Second), 0.2)
 }
 

@@ -44,6 +44,10 @@ type Config struct {
 	EarlySnapshotLogBytes int
 	// FollowerRetainedBytes, unless it is 0, limits the applied entries that a follower keeps in memory for the case that it becomes the leader.
 	FollowerRetainedBytes int
+	// MaxUnappliedFollowerBytes, from which GetFailoverRoom follows any follower of a failover's majority, defaults to 1 GiB.
+	MaxUnappliedFollowerBytes int
+	// LimitsOnlyLogLag is set if the proposals that GetFailoverRoom can hold back cause little of the state machine's work.
+	LimitsOnlyLogLag bool
 	// ComparesStates is set if the caller records checksums. The node is then not ready without a Proof.
 	ComparesStates bool
 	// CollectsEntries is set if nothing waits for a follower's state machine. See AreTasksDue.
