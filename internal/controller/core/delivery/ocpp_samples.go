@@ -30,11 +30,36 @@ type ocppSamples struct {
 	amps  int32
 	// unsampledDuration is how long the charger has charged since.
 	unsampledDuration time.Duration
+	// raisedClock is that of the latest Status with an increase since, or 0. unraisedAmps is the lowest limit before any of those.
+	raisedClock  int64
+	unraisedAmps unit.Amps
+}
+
+// recordLimit follows each Status. previous may be nil.
+func (s *ocppSamples) recordLimit(previous, status *chargerpb.Status) {
+	if previous == nil || status.LimitAmps <= previous.LimitAmps {
+		return
+	}
+	if previousAmps := unit.Amps(previous.LimitAmps); s.raisedClock == 0 || previousAmps < s.unraisedAmps {
+		s.unraisedAmps = previousAmps
+	}
+	s.raisedClock = status.Clock
+}
+
+// takeSampledLimit returns the lowest limit that may have been in force at the latest sample. The sample may
+// have waited in the charger's queue, or its Status in the gateway, until an increase was accepted.
+func (s *ocppSamples) takeSampledLimit(limitAmps unit.Amps) unit.Amps {
+	if s.clock < s.raisedClock {
+		limitAmps = min(limitAmps, s.unraisedAmps)
+	}
+	s.raisedClock = 0
+	return limitAmps
 }
 
 // readSample follows the acceptance of o.status. previous is the Status before it on its connection, or nil.
 func (o *ocpp) readSample(now unit.Instant, previous *chargerpb.Status) Observation {
 	s, status, reported := &o.samples, o.status, o.status.Ocpp
+	s.recordLimit(previous, status)
 	isNewGrant := previous == nil || status.Epoch != previous.Epoch || status.Sequence != previous.Sequence
 	if isNewGrant && (s.settledClock == 0 || !o.isOwn(status.Epoch) && !o.isOwn(o.accepted.GetEpoch())) {
 		s.settledClock = max(s.settledClock, status.Clock+o.getConfig().Settle.Microseconds())
@@ -59,7 +84,7 @@ func (o *ocpp) readSample(now unit.Instant, previous *chargerpb.Status) Observat
 	}
 	s.clock, s.amps = reported.MeasuredAt, max(*reported.MeasuredAmps, 0)
 	amps, limitAmps := o.recordSample(s.amps), unit.Amps(status.LimitAmps)
-	observation.Sample = Sample{Amps: amps, HighestAmps: amps, LimitAmps: limitAmps, FollowedAmps: limitAmps, SampledAt: now.Add(-max(age, 0)), IsDated: true}
+	observation.Sample = Sample{Amps: amps, HighestAmps: amps, LimitAmps: s.takeSampledLimit(limitAmps), FollowedAmps: limitAmps, SampledAt: now.Add(-max(age, 0)), IsDated: true}
 	// The Status may have been delayed for long, so only the gateway's clock shows that the sample is from after that cut.
 	if observation.Sample.TakenAfter = observation.Sample.SampledAt; s.clock <= s.settledClock {
 		observation.Sample.TakenAfter = min(observation.Sample.SampledAt, s.startedAt)
