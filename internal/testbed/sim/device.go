@@ -82,13 +82,13 @@ type device struct {
 	statusClock int64
 }
 
-func newDevice(f *fleet, config topology.Charger, r *reader) *device {
+func newDevice(f *fleet, config topology.Charger, datagrams *datagramSocket) *device {
 	network := f.getNetworkLocked(config.ID)
 	d := &device{
 		network:         network,
-		standby:         standbyState{socket: r.datagrams},
+		standby:         standbyState{socket: datagrams},
 		needsConnection: make(chan struct{}, 1),
-		reader:          r,
+		reader:          f.reader,
 		fleet:           f,
 		id:              config.ID,
 		random:          newRandom(f.config.Seed, "device/"+config.ID),

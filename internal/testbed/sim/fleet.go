@@ -20,10 +20,7 @@ import (
 // MaxChargerCount keeps a process under a limit of 20,000 open files.
 const MaxChargerCount = 19_000
 
-const maxReaderCount = 8
-
-// readerRunLength consecutive devices share a reader, so that the grants of one change wake few threads.
-const readerRunLength = 64
+const maxReadWorkerCount = 8
 
 // fleet holds the devices of a process and what they share.
 type fleet struct {
@@ -31,15 +28,16 @@ type fleet struct {
 	stateFile *stateFile
 	history   *history.Writer
 	// gateways are the central ones.
-	gateways  []*gateway
-	readers   []*reader
+	gateways []*gateway
+	// reader is nil before startReader.
+	reader    *reader
 	metrics   metrics
 	linkBytes atomic.Int64
 	// failures receives the first error that must stop the process.
 	failures chan error
 	ctx      context.Context
 	cancel   context.CancelFunc
-	// workers are the connectors and the readers.
+	// workers are the connectors and the reader.
 	workers sync.WaitGroup
 
 	// mutex is taken before a device's.
@@ -101,20 +99,18 @@ func newFleet(config Config, stateFile *stateFile, historyWriter *history.Writer
 	return f
 }
 
-// startReaders starts an event loop for each processor. It precedes addDevice.
-func (f *fleet) startReaders() error {
-	for range min(runtime.GOMAXPROCS(0), maxReaderCount) {
-		r, err := newReader(f)
-		if err != nil {
-			return err
-		}
-		f.readers = append(f.readers, r)
-		f.workers.Go(func() {
-			if err := r.run(f.ctx); err != nil {
-				f.reportFailure(err)
-			}
-		})
+// startReader starts the event loop, with a worker for each processor. It precedes addDevice.
+func (f *fleet) startReader() error {
+	r, err := newReader(f, min(runtime.GOMAXPROCS(0), maxReadWorkerCount))
+	if err != nil {
+		return err
 	}
+	f.reader = r
+	f.workers.Go(func() {
+		if err := r.run(f.ctx); err != nil {
+			f.reportFailure(err)
+		}
+	})
 	return nil
 }
 
@@ -134,7 +130,7 @@ func (f *fleet) addDevice(config topology.Charger) (simulatedCharger, error) {
 	if config.Protocol == topology.ProtocolOCPP {
 		return f.addOCPPDeviceLocked(config)
 	}
-	d := newDevice(f, config, f.readers[len(f.devices)/readerRunLength%len(f.readers)])
+	d := newDevice(f, config, f.reader.workers[len(f.devices)%len(f.reader.workers)].datagrams)
 	connector := newConnector(d, len(f.devices))
 	f.devices[config.ID] = d
 	f.workers.Go(connector.run)
@@ -187,7 +183,7 @@ func (f *fleet) stop() {
 		d.stop()
 	}
 	f.workers.Wait()
-	for _, r := range f.readers {
-		r.close()
+	if f.reader != nil {
+		f.reader.close()
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -31,47 +32,68 @@ type connection struct {
 	closeCause chan error
 }
 
-// maxTimerLateness is how long steady input can postpone a timer.
-const maxTimerLateness = time.Second
+const (
+	// maxTimerLateness is how long steady input can postpone a timer.
+	maxTimerLateness = time.Second
+	// minSharedBatchSize connections take about half a millisecond.
+	minSharedBatchSize = 32
+)
 
-// reader is an event loop that serves the connections and the timers of many devices.
+// reader is the event loop that serves the connections and the timers of all native devices. Its workers share a large batch.
+// A loop for each processor would wake as many threads for a few frames.
 type reader struct {
 	poller   *socket.Poller
 	timers   *timers
 	batching *batching.Policy
-	// datagrams carries the standby sessions of the same devices.
-	datagrams *datagramSocket
+	workers  []*readWorker
 
 	// mutex is taken after a device's.
 	mutex               sync.Mutex
 	devicesByDescriptor []*device
 }
 
+// readWorker is the state of one of the goroutines that share a batch.
+type readWorker struct {
+	buffers readBuffers
+	// datagrams carries the standby sessions of a share of the devices. One socket's buffer would not hold a burst for all.
+	datagrams *datagramSocket
+}
+
 // readBuffers is the memory that one goroutine reuses for all its reads.
 type readBuffers struct {
 	data    []byte
 	decoder frame.DownlinkDecoder
+	// dueDevices belongs to fireTimers.
+	dueDevices [prefetch.MaxGroupSize]*device
 }
 
-func newReader(f *fleet) (*reader, error) {
-	datagrams, err := newDatagramSocket(f)
-	if err != nil {
-		return nil, err
-	}
-	r := &reader{batching: f.config.Node.Batching, datagrams: datagrams}
+func newReader(f *fleet, workerCount int) (r *reader, err error) {
+	r = &reader{batching: f.config.Node.Batching}
 	if r.timers, err = newTimers(); err != nil {
 		return nil, err
 	}
 	if r.poller, err = socket.NewPoller(); err != nil {
 		return nil, err
 	}
-	return r, errors.Join(r.poller.Add(datagrams.udp.GetDescriptor()), r.poller.Add(r.timers.descriptor))
+	for range workerCount {
+		datagrams, err := newDatagramSocket(f)
+		if err != nil {
+			return nil, err
+		}
+		if err := r.poller.Add(datagrams.udp.GetDescriptor()); err != nil {
+			return nil, err
+		}
+		r.workers = append(r.workers, &readWorker{datagrams: datagrams})
+	}
+	return r, r.poller.Add(r.timers.descriptor)
 }
 
 // close follows the end of run and of all devices.
 func (r *reader) close() {
 	r.poller.Close()
-	r.datagrams.udp.Close()
+	for _, w := range r.workers {
+		w.datagrams.udp.Close()
+	}
 	unix.Close(r.timers.descriptor)
 }
 
@@ -97,34 +119,29 @@ func (r *reader) forgetSocket(descriptor int) {
 // run returns nil when ctx ends. Input precedes timers: a real charger has its own processor, and does not
 // time out on an answer that has arrived. Those of a starved simulator would replace their paths, and keep it starved.
 func (r *reader) run(ctx context.Context) error {
-	var buffers readBuffers
 	var batch []*device
-	return r.poller.Run(ctx, func(descriptors []int) {
-		startTime := time.Now()
-		batch = batch[:0]
-		r.mutex.Lock()
-		for _, descriptor := range descriptors {
-			// If the descriptor was closed and reused, the read finds nothing.
-			if descriptor < len(r.devicesByDescriptor) && r.devicesByDescriptor[descriptor] != nil {
-				batch = append(batch, r.devicesByDescriptor[descriptor])
+	batchSize, isFull := len(r.workers)*socket.PollBatchSize, false
+	return r.poller.RunBatches(ctx, batchSize, func(descriptors []int) {
+		startTime, wasFull := time.Now(), isFull
+		batch = r.appendDevices(batch[:0], descriptors)
+		hasMoreSockets := len(descriptors) == batchSize
+		var nextIndex atomic.Int64
+		isFull = r.runWorkers(wasFull || len(batch) >= minSharedBatchSize, func(w *readWorker) (hasMore bool) {
+			// The poller reports a descriptor only once in a round of all that are ready, and this one serves many devices.
+			if hasMoreSockets || slices.Contains(descriptors, w.datagrams.udp.GetDescriptor()) {
+				hasMore = w.datagrams.readDatagrams(socket.PollBatchSize)
 			}
-		}
-		r.mutex.Unlock()
-		// The poller reports a descriptor only once in a round of all that are ready, and this one serves many devices.
-		isFull := len(descriptors) == socket.PollBatchSize
-		if isFull || slices.Contains(descriptors, r.datagrams.udp.GetDescriptor()) {
-			isFull = r.datagrams.readDatagrams(socket.PollBatchSize) || isFull
-		}
-		for group := range slices.Chunk(batch, prefetch.MaxGroupSize) {
-			prefetch.Nodes(group)
-			for _, d := range group {
-				d.readFrames(&buffers)
-			}
-		}
+			w.readConnections(batch, &nextIndex)
+			return hasMore
+		}) || hasMoreSockets
 		if isFull {
-			r.timers.fireTimers(socket.PollBatchSize, maxTimerLateness, &buffers)
+			r.runWorkers(r.timers.hasDueTimer(maxTimerLateness), func(w *readWorker) bool {
+				return r.timers.fireTimers(socket.PollBatchSize, maxTimerLateness, &w.buffers)
+			})
+			r.timers.armDescriptor()
 		} else if slices.Contains(descriptors, r.timers.descriptor) {
-			isFull = r.timers.fireTimers(socket.PollBatchSize, 0, &buffers)
+			isFull = r.runWorkers(wasFull, func(w *readWorker) bool { return r.timers.fireTimers(socket.PollBatchSize, 0, &w.buffers) })
+			r.timers.armDescriptor()
 		}
 		if isFull {
 			runtime.Gosched() // Handshakes would otherwise wait for a preemption, up to 10 ms.
@@ -132,6 +149,48 @@ func (r *reader) run(ctx context.Context) error {
 			r.batching.WaitForNextBatch(batching.Safety, startTime)
 		}
 	})
+}
+
+func (r *reader) appendDevices(devices []*device, descriptors []int) []*device {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, descriptor := range descriptors {
+		// If the descriptor was closed and reused, the read finds nothing.
+		if descriptor < len(r.devicesByDescriptor) && r.devicesByDescriptor[descriptor] != nil {
+			devices = append(devices, r.devicesByDescriptor[descriptor])
+		}
+	}
+	return devices
+}
+
+// runWorkers calls work once for each worker, and reports whether any call has returned true.
+func (r *reader) runWorkers(isParallel bool, work func(*readWorker) (hasMore bool)) bool {
+	var hasMore atomic.Bool
+	var helpers sync.WaitGroup
+	for index, w := range slices.Backward(r.workers) {
+		if isParallel && index > 0 {
+			helpers.Go(func() { hasMore.CompareAndSwap(false, work(w)) })
+		} else {
+			hasMore.CompareAndSwap(false, work(w))
+		}
+	}
+	helpers.Wait()
+	return hasMore.Load()
+}
+
+// readConnections takes groups of batch until none is left.
+func (w *readWorker) readConnections(batch []*device, nextIndex *atomic.Int64) {
+	for {
+		start := int(nextIndex.Add(prefetch.MaxGroupSize)) - prefetch.MaxGroupSize
+		if start >= len(batch) {
+			return
+		}
+		group := batch[start:min(start+prefetch.MaxGroupSize, len(batch))]
+		prefetch.Nodes(group)
+		for _, d := range group {
+			d.readFrames(&w.buffers)
+		}
+	}
 }
 
 // readFrames passes each Grant and Fence that has arrived through the downlink. It

@@ -82,7 +82,7 @@ func serve(ctx context.Context, config Config, listener net.Listener) (err error
 	fleet := newFleet(config, stateFile, historyWriter)
 	defer fleet.stop()
 	fleet.workers.Go(fleet.resolveGateways)
-	if err := fleet.startReaders(); err != nil {
+	if err := fleet.startReader(); err != nil {
 		return err
 	}
 	for _, charger := range config.Chargers {

@@ -19,13 +19,11 @@ const (
 	minCoarseDelay                   = time.Second
 )
 
-// timers has the deadlines of one reader's devices, and a timerfd that is readable while one is due.
+// timers has the deadlines of all devices, and a timerfd that is readable while one is due.
 type timers struct {
 	epoch      time.Time
 	descriptor int
 	queue      deadlines.Queue[*device]
-	// group belongs to fireTimers.
-	group [prefetch.MaxGroupSize]*device
 	// armMutex orders the settings of the timerfd.
 	armMutex sync.Mutex
 }
@@ -56,12 +54,16 @@ func (t *timers) armDescriptor() {
 	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(t.descriptor), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0) // Its arguments are valid.
 }
 
+func (t *timers) hasDueTimer(minLateness time.Duration) bool {
+	earliest, exists := t.queue.GetEarliest()
+	return exists && earliest <= time.Since(t.epoch)-minLateness
+}
+
 // fireTimers updates up to maxCount devices whose deadlines are at least minLateness ago, and reports whether it has reached that count.
-// With a minLateness, input may be waiting, so each device first reads its connection.
+// With a minLateness, input may be waiting, so each device first reads its connection. The caller then calls armDescriptor.
 func (t *timers) fireTimers(maxCount int, minLateness time.Duration, buffers *readBuffers) (isFull bool) {
-	defer t.armDescriptor()
-	for range maxCount / len(t.group) {
-		due := t.queue.AppendDue(t.group[:0], time.Since(t.epoch)-minLateness)
+	for range maxCount / len(buffers.dueDevices) {
+		due := t.queue.AppendDue(buffers.dueDevices[:0], time.Since(t.epoch)-minLateness)
 		prefetch.Nodes(due)
 		for _, d := range due {
 			if minLateness > 0 {
@@ -70,7 +72,7 @@ func (t *timers) fireTimers(maxCount int, minLateness time.Duration, buffers *re
 			// The device has left the queue, so its next deadline must be scheduled whatever it is.
 			d.update(func(time.Time) { d.timerDeadline = time.Time{} })
 		}
-		if len(due) < len(t.group) {
+		if len(due) < len(buffers.dueDevices) {
 			return false
 		}
 	}
