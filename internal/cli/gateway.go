@@ -37,7 +37,7 @@ func newGatewayCommand() *cobra.Command {
 	flags.StringVar(&options.listenAddress, "listen", "", "`address` to which chargers connect, over TCP and UDP")
 	flags.StringVar(&options.failureDomain, "failure-domain", "", "`name` shared by gateways that can fail together, such as a rack (default: this machine)")
 	addStoresFlag(command, &options.storeAddresses)
-	flags.IntVar(&options.maxConnections, "max-connections", 0, "most connections of chargers (default: just under the open-file limit)")
+	flags.IntVar(&options.maxConnections, "max-connections", 0, "most connections of chargers (default: just under the open-file limit, or half of it with --csms)")
 	options.ocpp.addFlags(command)
 	requireFlags(command, "listen")
 	return command

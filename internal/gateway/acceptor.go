@@ -46,14 +46,18 @@ func Listen(ctx context.Context, address string) (*net.TCPListener, error) {
 	return listener.(*net.TCPListener), nil
 }
 
-func getConnectionLimit(maxConnections int) (int64, error) {
+// getConnectionLimit leaves a second file for each charger by default if hasCSMS is set. The dials to the
+// CSMS would otherwise take those that the links to the controllers need.
+func getConnectionLimit(maxConnections int, hasCSMS bool) (int64, error) {
 	var fileLimit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit); err != nil {
 		return 0, fmt.Errorf("get open-file limit: %w", err)
 	}
 	highest := int64(min(fileLimit.Cur, 1<<30)) - reservedFileCount
 	limit := int64(maxConnections)
-	if limit == 0 {
+	if limit == 0 && hasCSMS {
+		limit = highest / 2
+	} else if limit == 0 {
 		limit = highest
 	}
 	if limit < 1 || limit > highest {

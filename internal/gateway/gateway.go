@@ -116,7 +116,7 @@ type gateway struct {
 // routing.MaxDrainDuration, relaying until the last one is closed, and returns nil.
 func Run(ctx context.Context, config Config) error {
 	defer config.Listener.Close()
-	connectionLimit, err := getConnectionLimit(config.MaxConnections)
+	connectionLimit, err := getConnectionLimit(config.MaxConnections, config.OCPP != nil && config.OCPP.Server.Upstream != nil)
 	if err != nil {
 		return err
 	}

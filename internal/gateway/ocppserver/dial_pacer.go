@@ -46,8 +46,9 @@ func (p *dialPacer) waitForTurn(ctx context.Context, policy *batching.Policy, ur
 }
 
 // recordDial takes the result of any dial. A refusal concerns one charger, and shows that the CSMS is up.
+// The lack of a port concerns all, and the kernel has tried each.
 func (p *dialPacer) recordDial(err error) {
-	if err == nil || errors.As(err, &refusalError{}) || errors.Is(err, errVersionRefused) {
+	if err == nil || errors.As(err, &refusalError{}) && !errors.Is(err, errNoLocalPort) || errors.Is(err, errVersionRefused) {
 		p.failureCount.Store(0)
 	} else {
 		p.failureCount.Add(1)

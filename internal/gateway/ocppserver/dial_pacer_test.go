@@ -21,6 +21,7 @@ func TestRedialsProbeAFailedCSMSAndSpeedUpWhenItAnswers(t *testing.T) {
 		expectedInterval time.Duration
 	}{
 		"still down":           {syscall.ECONNREFUSED, 0, probeInterval},
+		"out of ports":         {errNoLocalPort, 0, probeInterval},
 		"up":                   {nil, 0, minRedialInterval},
 		"up with a scarce CPU": {nil, 1, time.Duration(batching.Routine)},
 		"refusing":             {refusalError{syscall.EACCES}, 0, minRedialInterval},

@@ -2,9 +2,12 @@ package ocppserver
 
 import (
 	"errors"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,6 +35,12 @@ func TestOnlyALastingFailureOfTheHandshakeIsARefusal(t *testing.T) {
 		require.Equal(t, test.isRefusal, errors.As(err, &refusalError{}), err)
 		require.NotErrorIs(t, err, errVersionRefused, "that would reject the charger's billing messages")
 	}
+}
+
+func TestLackOfLocalPortsIsARefusal(t *testing.T) {
+	err := classifyDialError(&net.OpError{Op: "dial", Err: os.NewSyscallError("connect", syscall.EADDRNOTAVAIL)}, nil, subprotocols)
+	require.ErrorAs(t, err, &refusalError{})
+	require.ErrorContains(t, err, "ip_local_port_range")
 }
 
 func TestValidUpgradeWithoutAnOfferedSubprotocolRefusesTheVersion(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -93,14 +94,18 @@ func (u *Upstream) dial(ctx context.Context, chargerID string, versions []string
 	return socket, nil
 }
 
-// refusalError is a failed handshake that lasts until someone corrects a credential or the URL.
+// refusalError is a failed handshake that lasts until someone corrects a credential, the URL or the machine's limits.
 type refusalError struct{ error }
+
+var errNoLocalPort = refusalError{errors.New("connect: cannot assign requested address, usually because all ports of net.ipv4.ip_local_port_range are in use")}
 
 // classifyDialError takes a response that may be nil.
 func classifyDialError(err error, response *http.Response, versions []string) error {
 	certificateError, isCertificateInvalid := errors.AsType[*tls.CertificateVerificationError](err)
 	operationError, isOperationError := errors.AsType[*net.OpError](err)
 	switch {
+	case errors.Is(err, syscall.EADDRNOTAVAIL):
+		return errNoLocalPort
 	case isCertificateInvalid:
 		return refusalError{certificateError}
 	case isOperationError && operationError.Op == "remote error": // crypto/tls returns the peer's alert this way.
