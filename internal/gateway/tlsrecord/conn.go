@@ -1,5 +1,7 @@
 // Package tlsrecord protects the records of a TLS connection without doing I/O, so that an
-// event loop can serve it. crypto/tls runs the handshake, and then works on memory.
+// event loop can serve it. crypto/tls runs every handshake. A tls.Conn then retains 7 KiB of certificates
+// and buffers and has no call to release them, so a TLS 1.3 connection continues on its two traffic
+// keys alone, as with kernel TLS. journal/gateway-density.md has the measurements.
 package tlsrecord
 
 import (
@@ -7,14 +9,14 @@ import (
 	"bytes"
 	"crypto/tls"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
+	"io"
 	"net"
 	"slices"
 	"sync"
 	"syscall"
 	"time"
-
-	"github.com/veltra-depots/ampgrant/internal/common/core/prefetch"
 )
 
 const (
@@ -61,20 +63,58 @@ func Connect(transport net.Conn, config *tls.Config) (*Conn, error) {
 }
 
 func runHandshake(transport net.Conn, config *tls.Config, isClient bool) (*Conn, error) {
+	var secrets trafficSecrets
 	adapter := &transportAdapter{Conn: transport, source: bufio.NewReaderSize(transport, readBytes)}
 	newConn := tls.Server
 	if isClient {
 		newConn = tls.Client
 	}
-	secured := newConn(adapter, config)
+	secured := newConn(adapter, withKeyLog(config, &secrets))
 	if err := secured.Handshake(); err != nil {
 		return nil, err
 	}
 	buffered, _ := adapter.source.Peek(adapter.source.Buffered()) // This reads nothing.
 	*adapter = transportAdapter{}
 	c := &Conn{Conn: transport, Layer: &libraryLayer{secured, adapter}, state: secured.ConnectionState()}
+	var err error
+	if c.state.Version == tls.VersionTLS13 {
+		if c.Layer, err = newCompactLayer(c.state.CipherSuite, secrets, c.Layer, isClient); err != nil {
+			return nil, err
+		}
+	}
 	c.Unread, c.readErr = c.Layer.Open(nil, buffered)
 	return c, nil
+}
+
+// withKeyLog returns a copy of config that writes the secrets of one handshake to keyLog.
+func withKeyLog(config *tls.Config, keyLog io.Writer) *tls.Config {
+	copied := config.Clone()
+	copied.KeyLogWriter = keyLog
+	if config.GetConfigForClient != nil {
+		copied.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			selected, err := config.GetConfigForClient(hello)
+			if selected != nil {
+				selected = withKeyLog(selected, keyLog)
+			}
+			return selected, err
+		}
+	}
+	return copied
+}
+
+// trafficSecrets reads the key log format of RFC 9850, one line in each Write.
+type trafficSecrets struct {
+	client, server []byte
+}
+
+func (s *trafficSecrets) Write(line []byte) (byteCount int, err error) {
+	switch fields := bytes.Fields(line); string(fields[0]) {
+	case "CLIENT_TRAFFIC_SECRET_0":
+		s.client, err = hex.AppendDecode(nil, fields[2])
+	case "SERVER_TRAFFIC_SECRET_0":
+		s.server, err = hex.AppendDecode(nil, fields[2])
+	}
+	return len(line), err
 }
 
 // ConnectionState returns the result of the handshake. net/http stores it in Request.TLS.
@@ -174,7 +214,7 @@ func getRecordBytes(header []byte) int {
 	return headerBytes + int(binary.BigEndian.Uint16(header[3:]))
 }
 
-// libraryLayer leaves the records to crypto/tls.
+// libraryLayer leaves the records of TLS 1.2 to crypto/tls, which logs no secret for a resumed session of that version.
 type libraryLayer struct {
 	secured *tls.Conn
 	adapter *transportAdapter
@@ -202,10 +242,7 @@ func (l *libraryLayer) Seal(records, plaintext []byte) ([]byte, error) {
 	return records, err
 }
 
-func (l *libraryLayer) PrefetchKeys() {
-	prefetch.Object(l.secured)
-	prefetch.Object(l.adapter)
-}
+func (*libraryLayer) PrefetchKeys() {}
 
 func (l *libraryLayer) SealAlert(records []byte) []byte {
 	_ = l.secured.CloseWrite() // It fails only if an alert is in the output already.
