@@ -55,7 +55,20 @@ With a warm cache, a session takes about 10 µs for a grant and its answer. The 
 [An earlier entry](cache-misses.md#not-built) rejected a short acknowledgement, because each field would have to track its changes. Comparing the result needs no such tracking.
 A controller announces the field with each ping, so gateways and controllers of either release work together.
 
-RESULT
+## Result
+
+These are runs of 30 s on the EPYC with `--server-cpus 6`, with all of the above and the other roles' changes of the same time. Each verified. They ran on another machine than those of 518ea461, and did not alternate with them.
+
+| Protocol, seed | Steal, s | Convergence p50; p99; cut p99, ms | p99 of the first ten seconds; of the last ten | Cores: gateways; controllers; all servers | KiB a charger |
+|---|---|---|---|---|---|
+| 1.6, 9437 | 4.2 | 21; 106; 47 | 43 to 187; 25 to 58 | 2.18; 1.38; 5.12 | 133 |
+| 2.0.1, 1693 | 8.9 | 19; 72; 39 | 36 to 113; 23 to 41 | 2.07; 1.28; 5.00 | 118 |
+| 1.6, 32351 | 1.2 | 18; 51; 23 | 37 to 75; 23 to 55 | 2.04; 1.25; 4.89 | 128 |
+
+**The target is missed.** Only the run with the least steal came to it, and the larger headroom has doubled the memory. For a grant, a gateway takes 85 to 95 µs instead of 95 to 98, which is less than the Xeon suggested.
+
+In each of our three sets of runs, the first was the worst, and it was also the first on its virtual machine. The host probably maps that memory on first use. The larger headroom adds to this: on the Xeon,
+the gateways took 2,000 page faults a second through the first 18 s, until their heaps had reached their new size.
 
 ## What failed
 
@@ -100,8 +113,19 @@ And a machine has 28,232 ports for one CSMS address by default, so the guide nam
 
 ## 360,000 native chargers
 
-SCALE6
+**Missed.** `peak --scale 6` ran twice on the EPYC. The second run had 176 s of steal, and we ended it after 225 s without a result. The first had the changes to the gateway, the earlier headroom and 19 s of steal:
+
+| | |
+|---|---|
+| Connecting | 96 s, and **leases expired meanwhile**, so the run does not verify |
+| A change | Not sustained: a median of 2.5 s, of which 2.3 s in the generator, and decide 161 ms. Cuts: 87 ms, and 357 at p99 |
+| Cores, and in the kernel | Simulators 9.3 (5.4), gateways 7.2 (4.1), controllers 3.8 (0.6), stores 3.8 (0.9), the generator 1.8 (0.8), api nodes 1.6 (0.6). That is 27.4 of 32, with 82 threads waiting for one |
+| A gateway | 50 µs for each of 144,000 frames a second, against a limit of 21 on this processor. System calls 47%, the scheduler 17%, prefetching 8%, allocation and collections 8% |
+| A simulator | System calls 50%, the scheduler 13%. A quarter is for the chargers' timers |
 
 ## What stands in the way
 
-STANDS
+- **OCPP:** the servers still take 5.0 of six cores, and more in the first seconds. Gateways are 2.1 of that, 0.8 in the kernel. No other item of theirs is above 11% but the session's `Step`, with 17%.
+  A grant and its answer read 7 KB of a session twice. A smaller session, or its cold fields behind a pointer, is what is left to try.
+- **Native:** the kernel takes 29 µs of a gateway's 50 for a frame, and more in the simulator: 9.5 cores at 360,000 chargers. Over loopback each sender also runs its receiver's TCP stack and wakes its thread, which a real gateway does not.
+  All the user code of gateways and simulators is 7 cores, and its profile is flat.
