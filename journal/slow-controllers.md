@@ -50,3 +50,5 @@ With 600,000 chargers, a share took four reductions and up to 14 s to fall from 
 | Moves | 10,000 chargers a second | As many for each receiver |
 
 Halving at once was not built. By calculation, two controllers that each need 75% of a machine would then swap roles for ever. The increase ends at 55%, which leaves 20 points of hysteresis.
+
+In `load-slow-controller-keeps-its-depots`, with 15,000 chargers on four Xeon cores and one run each, the controller had lost half of its chargers after 2.1 s instead of 7.3 s. None came back in the next 20 s, and the slowest cut took 40 ms in both.

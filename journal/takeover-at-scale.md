@@ -96,3 +96,6 @@ The first lagged for 5 s, so the leader throttled all operators to 600 writes a 
 - **For 5 s after a large takeover or a new stream, late steps throttle only operators' batches.** A stream that is applied late still throttles as before, since cuts wait behind it.
 
 Both have deterministic tests. Neither has been measured at that size.
+
+The CPU for each charger is unchanged. `BenchmarkTakeover` with 54 gateways takes 43 µs on a busy Xeon, fences and renewals included, and its profile is flat: steps 23%, statuses 20%, the collector 12%, building and decoding 10%, attachments 4%.
+A survivor's profile from that run is as flat. Only fewer frames would halve it, as with a grant that also fences.
