@@ -73,8 +73,19 @@ The limit first applied to native chargers too, which was wrong. They repeat a `
 ## What remains
 
 - Leases still expire while a gateway has no CPU. OCPP chargers, and firmware that closes a silent connection, still need a handshake afterwards.
-- The tests cover each rule. None starves real processes.
+- The tests cover each rule, and a [script](#on-real-processes) starves real processes.
 - The run on separate machines has not been repeated here.
 - A charger that reconnects elsewhere returns home 5 to 25 s later, with a second handshake.
 - **Two frozen gateways** still cost a charger 5 to 11 s. Behind a NAT, only the charger can open a third path, and to notice within a second it must probe twice a second: 120,000 round trips a second for 60,000 chargers,
   four times all of `peak`.
+
+## On real processes
+
+`load-starved-gateways-recover` repeats the first method: four gateways on one Xeon core, which 100 busy loops take for 15 s. The other three cores run everything else. Each row is one run, and no cap was exceeded.
+
+| Chargers | The gateways' mean CPU | Expired leases | P4 holds again, after the loops |
+|---|---|---|---|
+| 24,000 | 0.33 cores | 51 | 3.9 s |
+| 42,000 | 0.55 cores | 19,338 | **23 s** |
+
+Both recover by themselves. In the second, the late changes of every second converged together, 21 to 23 s after the loops, so some chargers had no working path until then. That is not traced.
