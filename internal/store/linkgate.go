@@ -72,7 +72,7 @@ func (p *proposer) measureLinks() {
 	routineRoomBytes, controllerRoomBytes := p.log.MeasureRoom(maxRoutineLinkDelay), p.log.MeasureRoom(maxControllerLinkDelay)
 	failoverRoomBytes := p.log.MeasureFailoverRoom()
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	defer p.unlockAndSend()
 	p.lanes.gate.failover.setRoom(failoverRoomBytes)
 	p.lanes.gate.routineRoomBytes, p.lanes.gate.controllerRoomBytes = routineRoomBytes, controllerRoomBytes
 	p.refillWindowsLocked()

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -73,9 +74,15 @@ type proposer struct {
 	term    uint64
 	metrics *metrics
 
+	// publishedClock is a copy of clock for the checks of each write, which would otherwise queue for mutex.
+	publishedClock atomic.Pointer[logClock]
+
+	// mutex is released by unlockAndSend wherever an entry may have been proposed.
 	mutex sync.Mutex
-	clock logClock
-	zones zoneOffsets
+	// pendingSends has the results of QueueProposal.
+	pendingSends []func()
+	clock        logClock
+	zones        zoneOffsets
 	// clusterVersion is the format version of the entries, once it exceeds wire.MinPeerVersion.
 	clusterVersion uint32
 	// nextID starts at a random value, so that ids differ between terms. See haveSameProposer.
@@ -89,7 +96,19 @@ type proposer struct {
 }
 
 func newProposer(log replicatedLog, term uint64, clock logClock, metrics *metrics) *proposer {
-	return &proposer{log: log, term: term, clock: clock, metrics: metrics, zones: newZoneOffsets(), nextID: rand.Uint64(), inLog: map[uint64]*proposal{}, lanes: laneSet{gate: newLinkGate()}}
+	p := &proposer{log: log, term: term, clock: clock, metrics: metrics, zones: newZoneOffsets(), nextID: rand.Uint64(), inLog: map[uint64]*proposal{}, lanes: laneSet{gate: newLinkGate()}}
+	p.publishedClock.Store(&clock)
+	return p
+}
+
+// unlockAndSend sends the appends without mutex, for which the applier and all streams would wait meanwhile.
+func (p *proposer) unlockAndSend() {
+	sends := p.pendingSends
+	p.pendingSends = nil
+	p.mutex.Unlock()
+	for _, send := range sends {
+		send()
+	}
 }
 
 // submitProposal does not block. After an error the entry is certainly not in the
@@ -102,7 +121,7 @@ func (p *proposer) submitProposal(submitted *proposal, lane lane) (err error) {
 	submitted.sizeBytes = len(submitted.data)
 
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	defer p.unlockAndSend()
 	switch {
 	case p.lanes.isFull(lane):
 		return replica.ErrOverloaded
@@ -136,7 +155,11 @@ func (p *proposer) proposeLocked(next *proposal) error {
 	}
 	next.entry.FormatVersion, next.entry.UnixMicros, next.entry.ZoneOffsets = header.FormatVersion, header.UnixMicros, header.ZoneOffsets
 	binary.BigEndian.PutUint64(next.data, p.nextID+1)
-	if err := p.log.Propose(p.term, append(next.data, encodedHeader...), next.lane.getUrgency()); err != nil {
+	send, err := p.log.QueueProposal(p.term, append(next.data, encodedHeader...), next.lane.getUrgency())
+	if send != nil {
+		p.pendingSends = append(p.pendingSends, send)
+	}
+	if err != nil {
 		return err
 	}
 	p.nextID++
@@ -144,6 +167,7 @@ func (p *proposer) proposeLocked(next *proposal) error {
 	p.lanes.gate.failover.chargeProposal(next, len(next.data))
 	next.entry.ClockUpdate = cmp.Or(next.entry.ClockUpdate, header.ClockUpdate)
 	p.clock.recordProposal(now, next.entry.ClockUpdate)
+	p.publishedClock.Store(new(p.clock))
 	p.zones.markProposed(now)
 	p.unapplied = append(p.unapplied, unappliedEntry{p.nextID, header.UnixMicros})
 	next.data = nil
@@ -156,7 +180,7 @@ func (p *proposer) proposeLocked(next *proposal) error {
 // of another term, and refills the windows.
 func (p *proposer) takeProposals(ids ...uint64) []*proposal {
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	defer p.unlockAndSend()
 	proposals := make([]*proposal, len(ids))
 	for index, id := range ids {
 		committed := p.inLog[id]
@@ -195,7 +219,7 @@ func (p *proposer) recordBacklog(applyDuration time.Duration) {
 
 func (p *proposer) changeLanes(change func()) {
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	defer p.unlockAndSend()
 	change()
 	p.refillWindowsLocked()
 }
@@ -238,7 +262,7 @@ func (p *proposer) prepareTakeover() {
 // releaseThrottled proposes what the throttle now admits, and refuses what it has held for too long.
 func (p *proposer) releaseThrottled() {
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	defer p.unlockAndSend()
 	p.refillWindowsLocked()
 	for overdue := p.lanes.takeOverdue(time.Now()); overdue != nil; overdue = p.lanes.takeOverdue(time.Now()) {
 		overdue.handleFailure(replica.ErrOverloaded)
@@ -276,7 +300,5 @@ func (p *proposer) areOffsetsDue(now time.Time) bool {
 
 // readClock returns the date that an entry would get now.
 func (p *proposer) readClock() time.Time {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.clock.getDate(p.log, nil)
+	return p.publishedClock.Load().getDate(p.log, nil)
 }

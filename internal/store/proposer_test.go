@@ -26,13 +26,14 @@ type stalledLog struct {
 	entries           [][]byte
 	err               error
 	urgentCount       int
+	send              func()
 	// backlog is nil for near followers.
 	backlog *stream.Backlog
 }
 
-func (l *stalledLog) Propose(term uint64, data []byte, urgency replica.Urgency) error {
+func (l *stalledLog) QueueProposal(term uint64, data []byte, urgency replica.Urgency) (send func(), err error) {
 	if term != l.term {
-		return replica.ErrNotLeader
+		return nil, replica.ErrNotLeader
 	}
 	if l.err == nil {
 		l.entries = append(l.entries, data)
@@ -40,7 +41,7 @@ func (l *stalledLog) Propose(term uint64, data []byte, urgency replica.Urgency) 
 	if urgency == replica.Urgent {
 		l.urgentCount++
 	}
-	return l.err
+	return l.send, l.err
 }
 
 func (*stalledLog) LacksSpace() bool { return false }
@@ -253,4 +254,37 @@ func TestCompleteUpdateDoesNotFillTheOutbox(t *testing.T) {
 	s.queueUpdate(&wire.SessionUpdate{Complete: true, Depots: []*wire.DepotUpdate{{DeletedRuleIds: make([]string, 100)}}})
 	s.queueUpdate(&wire.SessionUpdate{})
 	assert.Len(t, s.outbox.takeItems(), 2)
+}
+
+func TestAppendsAreSentWithoutTheProposersLock(t *testing.T) {
+	for name, release := range map[string]func(*proposer, *stalledLog){
+		"commit":   func(p *proposer, log *stalledLog) { p.takeProposals(binary.BigEndian.Uint64(log.entries[0])) },
+		"lanes":    func(p *proposer, _ *stalledLog) { p.changeLanes(func() { p.lanes.inLogBytes[laneOperator] = 0 }) },
+		"throttle": func(p *proposer, _ *stalledLog) { p.lanes.inLogBytes[laneOperator] = 0; p.releaseThrottled() },
+		"links":    func(p *proposer, _ *stalledLog) { p.lanes.inLogBytes[laneOperator] = 0; p.measureLinks() },
+	} {
+		proposer, log := newTestProposer()
+		sendCount := 0
+		log.send = func() {
+			require.True(t, proposer.mutex.TryLock(), name)
+			proposer.mutex.Unlock()
+			sendCount++
+		}
+		for range 2 {
+			require.NoError(t, proposer.submitProposal(newSizedProposal(windowBytes), laneOperator))
+		}
+		require.Equal(t, 1, sendCount, name)
+		release(proposer, log)
+		require.Equal(t, 2, sendCount, name)
+	}
+}
+
+func TestClockIsReadWithoutTheProposersLock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		proposer, _ := newTestProposer()
+		require.NoError(t, proposer.submitProposal(&proposal{entry: &wire.Entry{ClockUpdate: &wire.ClockUpdate{StepMicros: -time.Hour.Microseconds()}}}, laneControl))
+		proposer.mutex.Lock()
+		defer proposer.mutex.Unlock()
+		assert.Equal(t, time.Hour, time.Since(proposer.readClock()))
+	})
 }

@@ -63,7 +63,7 @@ type Config struct {
 
 // replicatedLog is the part of replica.Replica that a leaderTerm uses.
 type replicatedLog interface {
-	Propose(term uint64, data []byte, urgency replica.Urgency) error
+	QueueProposal(term uint64, data []byte, urgency replica.Urgency) (send func(), err error)
 	MeasureRoom(delay time.Duration) int
 	MeasureFailoverRoom() int
 	LacksSpace() bool

@@ -228,16 +228,21 @@ func (r *Replica) runClock(ctx context.Context) error {
 // update runs change with the core locked and passes on the core's outputs. Once
 // the replica has stopped, it does nothing.
 func (r *Replica) update(change func()) {
-	links := make([]*peerLink, 0, 8)
-	defer func() {
-		for _, link := range links {
-			link.flush()
-		}
-	}()
+	flushLinks(r.updateCore(change, make([]*peerLink, 0, 8)))
+}
+
+func flushLinks(links []*peerLink) {
+	for _, link := range links {
+		link.flush()
+	}
+}
+
+// updateCore is update, except that it appends the links that the caller must flush.
+func (r *Replica) updateCore(change func(), links []*peerLink) []*peerLink {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.lifetime.Err() != nil {
-		return
+		return links
 	}
 	r.core.SetClocks(r.config.ReadClocks())
 	change()
@@ -254,6 +259,7 @@ func (r *Replica) update(change func()) {
 	for _, result := range r.core.TakeReadResults() {
 		r.finishReads(result)
 	}
+	return links
 }
 
 // finishReads needs the mutex.

@@ -14,13 +14,26 @@ import (
 // OnLeadership first reports the end of this leadership; then its outcome is unknown.
 // It returns ErrNotLeader unless term is that of the current leadership.
 func (r *Replica) Propose(term uint64, data []byte, urgency Urgency) error {
-	err := ErrNotLeader
-	r.update(func() {
+	send, err := r.QueueProposal(term, data, urgency)
+	if send != nil {
+		send()
+	}
+	return err
+}
+
+// QueueProposal is Propose for a caller that holds a lock. If it starts a group commit, the caller
+// must call send after unlocking, which encodes and sends the appends. Otherwise send is nil.
+func (r *Replica) QueueProposal(term uint64, data []byte, urgency Urgency) (send func(), err error) {
+	err = ErrNotLeader
+	links := r.updateCore(func() {
 		if err = r.core.Propose(term, data); err == nil {
 			r.scheduleBatch(urgency)
 		}
-	})
-	return err
+	}, nil)
+	if len(links) == 0 {
+		return nil, err
+	}
+	return func() { flushLinks(links) }, err
 }
 
 // ReadIndex returns once the state machine holds every write committed before
