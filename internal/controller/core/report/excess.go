@@ -37,17 +37,19 @@ func (h *History) checkChanges(d *Depot, now unit.Instant, raised []int32) (isCo
 	if !h.checkPutRules(d, now) || !h.checkDoubtedTotals(d, now) {
 		return false
 	}
-	u := &h.unchecked
-	recent := newHistoryPeriod(u.since)
-	if u.includesAll {
+	if h.unchecked.includesAll {
 		raised = make([]int32, d.Layout.GetCounterCount())
 		for counter := range raised {
 			raised[counter] = int32(counter)
 		}
 	}
-	if len(raised) == 0 {
-		return true
-	}
+	return len(raised) == 0 || h.checkRaisedCounters(d, now, raised)
+}
+
+// checkRaisedCounters is apart from checkChanges because its iterator allocates, and most steps raise no counter.
+func (h *History) checkRaisedCounters(d *Depot, now unit.Instant, raised []int32) (isComplete bool) {
+	u := &h.unchecked
+	recent := newHistoryPeriod(u.since)
 	for rule := range d.Policy.IterateExceededRules(raised, func(counter int32) unit.Amps { return d.GetHighestLoad(counter, recent) }) {
 		if m, _ := d.measureRecentExcess(rule, u.since); !h.observeExcess(d, now, rule, m, u.storeTime, false) {
 			return false
