@@ -95,6 +95,33 @@ One pair of each other shape on the five cores, seed 61:
 | `abuse --scale 0.2` | 13.3; 60, then 5.8; 62 | 40, then 34 | 3.22, then 2.98 |
 | `peak --scale 0.75 --server-cpus 3` | 13.4; 75, then 12.0; 45 | 65, then 25 | 2.31, then 2.39 |
 
+## At full size, afterwards
+
+One run of 60 s on 16 other machines had these changes, up to "Index the journal". **It was slower: 65 ms typically, with a p99 of 598.** The run at 518ea461 had 48 ms and 5.5 s. Neither says much about the code.
+A follower lost 50% of its time to steal, two controllers 29 and 48%, and three edge machines over 20%. The slow follower also held back the record store's log, a fault of that build, so the history piled up in the control state and tripled its snapshots.
+
+The stages are those of the leader, of the two controllers with at most 10% steal, and of one api node, over 30 s:
+
+| Stage | Before, mean ms | After | Under 4 ms |
+|---|---|---|---|
+| `write_queue` | About 1.5 | 1.2 | 95% |
+| Until the commit is applied | 6.0 | **23** | None |
+| `apply` | About 1.5 | 2.4 | 85% |
+| `session_update` | Not measured | 0.8 | 98% |
+| `step` and `outbox`, the former round | About 3.5 | **0.7 to 0.8** | 99.6% of the steps |
+
+So the controllers' waits are gone, for 11,700 messages a second from each. In this run changes did wait for the store. The only prompt follower needed 3.1 ms for a log write, and the applier was 75% busy.
+Profiles and traces of the two runs showed further costs, which are removed. Their gains at full size are not measured.
+
+| Cost | Change |
+|---|---|
+| Write streams waited for the proposer's lock for 1.2 s in each second, and the applier for 4% of its time. Each write took that lock to read the clock | The clock is published without a lock |
+| A proposal that started a group commit held that lock while it encoded and sent the appends | They are sent after unlocking |
+| In the earlier run, each move of a depot had 67 streams list all depots under the state's lock: 0.6 s of CPU in 10 s | They share one list. The later run had this already |
+| Each of a controller's 43,000 steps a second allocated a result | It no longer escapes |
+
+The applier waited another 4% of its time for readers of the state, mostly the members' statuses. That remains.
+
 ## `hub` has not become slower
 
 Its plug to limit had been 66 to 100 ms at 935a1abd and 68 to 212 at b90c7a6e. The seed decides that figure. These are p99s of `hub --scale 0.1 --duration 20s`, whose hub has the full size:
@@ -117,4 +144,6 @@ The slowest arrivals agree too, at 91 and 3,047 ms. They [wait for a slow charge
 - **The second commit.** A variant that took each ceiling write as committed at once, which is unsafe, had a median of 11.1 ms instead of 13.9, and a p90 of 15.2 instead of 20.5. Two safe forms were considered and not built.
   The store could raise ceilings when it applies a rule, but it does not know the depot's other caps, and too high a ceiling makes a successor doubt an enforced one.
   Or the leader could show the owner a rule before its commit, but a refused rule would then raise ceilings too.
+- **Slow hosts.** The same applier needed 9.5 µs for a change in one run and 15 in the other, which puts it near saturation whenever a snapshot runs. Snapshots take 1.5 s of every 4, on all members at once,
+  and the leader commits nothing until its own disk has it. In one traced second, its log writes then took 8 to 25 ms.
 - **The CPU of a change,** for `--rate 50000 --server-cpus 9`. On the Xeon, at 12,000 changes/s, it is 47 µs in the api, 82 in the three stores, 54 in the controllers and 48 in the gateways. The profiles are flat, as after the earlier passes.
