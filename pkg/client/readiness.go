@@ -74,7 +74,7 @@ type VehicleReadiness struct {
 	ChargePercent *int32 `json:"charge_percent,omitempty" doc:"The reported state of charge"`
 	TargetPercent *int32 `json:"target_percent,omitempty" doc:"The state of charge to reach"`
 
-	ShortfallReason string `json:"shortfall_reason,omitempty" doc:"time: its stay is too short; cap: the caps leave too little even for it alone; capacity: the vehicles together need more than limiting_circuit carries; uncontrolled: its limit cannot be changed; not_plugged: it is overdue; fault: its connector reports a fault; stopped: it is plugged in, but draws nothing"`
+	ShortfallReason string `json:"shortfall_reason,omitempty" doc:"time: its stay is too short; cap: the caps leave too little even for it alone; capacity: the vehicles together need more than limiting_circuit carries; uncontrolled: its limit cannot be changed; not_plugged: it is not plugged in; fault: its connector reports a fault; stopped: it is plugged in, but draws nothing"`
 	LimitingCircuit string `json:"limiting_circuit,omitempty" doc:"The circuit that causes the shortfall"`
 	WaitReason      string `json:"wait_reason,omitempty" doc:"Why it gets no current now: not_plugged, uncontrolled, cap, order (more urgent vehicles charge first), shed, price or peak"`
 	Rank            int32  `json:"rank,omitempty" doc:"From 1 for the first to be served; absent if it demands no current"`

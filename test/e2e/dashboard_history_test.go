@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/assert"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
@@ -67,6 +68,12 @@ func TestDashboardLeadsTheHistoryWithItsLongestExcessAndPagesTheRest(t *testing.
 	b.click("#shortfalls " + getButtonSelector("Next page"))
 	b.waitForText("#shortfalls", "Rows 21 to ")
 	assert.Regexp(t, `^Rows 21 to (29 of 29|30 of 30) `, b.getText("#shortfalls .pager"))
+
+	b.runActions(chromedp.Reload())
+	b.waitForText("#interval-page", "Rows 51 to ")
+	b.waitForText("#shortfalls", "Rows 21 to ")
+	b.evaluate(`location.hash = "#/history?rule=curtail&intervals-page=99"`)
+	b.waitForText("#interval-page", "Rows 1 to 50 of ")
 }
 
 func TestDashboardNeverShowsOrExportsTheHistoryOfAnotherQuery(t *testing.T) {

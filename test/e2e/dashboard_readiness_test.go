@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -51,6 +52,59 @@ func TestDashboardDrawsTheNightAndNamesTheShortVehicle(t *testing.T) {
 	assert.Equal(t, "true", b.evaluate(`document.querySelector("#readiness-section").hidden`))
 }
 
+func TestDashboardShowsNoOldConnectorAsLive(t *testing.T) {
+	t.Parallel()
+	b := startBrowser(t)
+	c := startUnverifiedCluster(t, newDepot("north", 80, "a", "b", "c"))
+	c.runCLI("departure set late --charger c --time +1h --energy 100kWh")
+	c.patchCharger("a", object{"demand_max_amps": 32, "vehicle_id": "04A2B3C4", "battery_wh": 200_000, "state_of_charge_percent": 20})
+	b.openDashboard(c, c.APIURL+"/#/depots/north")
+	b.waitForText(getRowSelector("chargers", "a")+" .connector", "22.1 kW")
+	b.waitForText("#vehicles tbody tr", "It is not plugged in.")
+	b.waitForText("#night-note", "the most that the chargers can draw together")
+
+	c.patchCharger("b", object{"connector_fault": "GroundFailure"})
+	b.typeText("filter", "faulted")
+	b.waitForText("#chargers tbody tr:only-child", "GroundFailure")
+	b.typeText("filter", "")
+
+	// The connection stays open.
+	c.setLinkLoss("a", 1)
+	b.waitForText(getRowSelector("chargers", "a")+" .connector .muted", "was charging")
+	assert.NotContains(t, b.getText(getRowSelector("chargers", "a")+" .connector"), " kW ")
+	b.waitForText(`#totals [data-key="Vehicles charging"] strong`, "unknown")
+}
+
+func TestDashboardFollowsFaultsAndNamesAMissingForecast(t *testing.T) {
+	t.Parallel()
+	b := startBrowser(t)
+	c := startUnverifiedCluster(t, newDepot("north", 40, "a"))
+	proxy := startProxy(t, c.APIURL)
+	var eventTypes atomic.Value
+	proxy.setFault(func(w http.ResponseWriter, r *http.Request, api http.Handler) {
+		if r.URL.Path == "/v1/readiness" {
+			w.Header().Set("Content-Type", "application/json")
+			fmt.Fprint(w, `{"depots": [], "vehicles": [], "unreported_depots": ["north"]}`)
+			return
+		}
+		if r.URL.Path == "/v1/events" {
+			eventTypes.Store(r.URL.Query().Get("type"))
+		}
+		api.ServeHTTP(w, r)
+	})
+	b.openDashboard(c, proxy.URL)
+	// The page polls until its stream is open, so a long gap shows that the api takes these types.
+	b.evaluate(`window.requestTime = performance.now(), window.fetch = new Proxy(fetch, {apply(send, self, parameters) {
+		if (parameters[0].startsWith("v1/depots")) requestTime = performance.now();
+		return send(...parameters);
+	}})`)
+	b.waitForCondition("performance.now() - requestTime > 5000")
+	assert.Contains(t, eventTypes.Load(), "charger")
+
+	b.click("#readiness-link")
+	b.waitForText("#vehicles", "The vehicles of the depots without a forecast are not known.")
+}
+
 func TestDashboardTakesKilowattsFindsRulesAndEditsAPriority(t *testing.T) {
 	t.Parallel()
 	b := startBrowser(t)
@@ -72,9 +126,11 @@ func TestDashboardTakesKilowattsFindsRulesAndEditsAPriority(t *testing.T) {
 	b.waitForText(getRowSelector("chargers", "neighbour"), "serves chargers with a higher priority first, such as a, and is fully allocated")
 
 	b.click("#add-rule")
-	b.setValue("effect", "max_watts")
 	b.setValue("scope", "depot")
 	b.typeText("id", "grid")
+	b.typeText("value", "150 kW\r")
+	b.waitForFieldError("value", "choose one with the unit W")
+	b.setValue("effect", "max_watts")
 	b.typeText("value", "1.500 kW\r")
 	b.waitForFieldError("value", "more than one way")
 	b.typeText("value", "13,8 kW\r")

@@ -119,7 +119,7 @@ func (r *report) addVehicleReadiness(vehicles []client.VehicleReadiness, depots 
 
 var shortfallReasons = map[string]string{
 	"time": "its stay is too short even at full current", "cap": "the caps leave too little even for it alone",
-	"capacity": "the vehicles together need more than the circuit carries", "uncontrolled": "its charger's limit cannot be changed", "not_plugged": "it is overdue",
+	"capacity": "the vehicles together need more than the circuit carries", "uncontrolled": "its charger's limit cannot be changed", "not_plugged": "it is not plugged in",
 	"fault": "its connector reports a fault", "stopped": "it is plugged in, but draws nothing",
 }
 

@@ -187,9 +187,9 @@ func formatLimit(charger *client.ChargerStatus) string {
 	return formatChargerAmps(charger, charger.LimitAmps)
 }
 
-// formatChargingCount marks a lower bound, since a vehicle at a disconnected charger may be charging too.
+// formatChargingCount marks a lower bound, since a vehicle at a disconnected or unresponsive charger may be charging too.
 func formatChargingCount(depot *client.DepotSummary) string {
-	if depot.ConnectedCount < depot.ChargerCount {
+	if depot.ConnectedCount < depot.ChargerCount || depot.UnresponsiveCount > 0 {
 		return fmt.Sprintf(">=%d", depot.ChargingCount)
 	}
 	return fmt.Sprint(depot.ChargingCount)

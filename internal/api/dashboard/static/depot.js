@@ -1,6 +1,6 @@
 import { callAPI, hasStatus } from "./api.js";
 import { createExposurePlot, createLoadBar } from "./charts.js";
-import { createConnectors } from "./connectors.js";
+import { createConnectors, getConnectorState } from "./connectors.js";
 import { flattenTree, getChargerState, isControlled } from "./depot_status.js";
 import { createBadge, createButton, createCallout, createElement, createNote, getElement, renderContent, showView } from "./dom.js";
 import { followEvents } from "./events.js";
@@ -156,7 +156,10 @@ export function showDepot(signal, id, identity) {
     const paths = new Map(flattenTree(context.status?.circuits ?? []).map((circuit) => [circuit.id, circuit.path]));
     const candidates = context.status?.chargers.filter((charger) => !onlyNoFallback.checked || charger.fallback_amps === 0);
     const matches = candidates && filterRows(candidates, filter.value, (charger) => ({
-      names: [charger.id, getChargerState(charger)[1], ...(charger.connectors ?? []).flatMap(({ vehicle }) => vehicle ?? []), ...(paths.get(charger.circuit) ?? [charger.circuit])],
+      names: [
+        charger.id, getChargerState(charger)[1], ...(paths.get(charger.circuit) ?? [charger.circuit]),
+        ...(charger.connectors ?? []).flatMap((connector) => [getConnectorState(connector)[1], connector.vehicle ?? "", connector.fault_code ?? ""]),
+      ],
     }));
     renderTable("#chargers", { columns: listChargerColumns(context), getKey: (charger) => charger.id, emptyText: "No charger matches." }, matches);
   };

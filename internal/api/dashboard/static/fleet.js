@@ -6,7 +6,7 @@ import { filterRows } from "./filter.js";
 import { formatLabels } from "./format.js";
 import { bindParameter, getDepotURL } from "./navigation.js";
 import { sleep, startPolling } from "./polling.js";
-import { conditions, createConditionBadge, describeOutage, formatFigure, hasFigures, renderDepotTotals } from "./summary.js";
+import { conditions, countSilent, createConditionBadge, describeOutage, formatFigure, hasFigures, renderDepotTotals } from "./summary.js";
 import { renderTable } from "./table.js";
 
 /** Typing an id causes one search, not one for each character. */
@@ -28,7 +28,7 @@ const columns = [
   createFigureColumn("Exposure (A)", "exposure_amps"),
   createFigureColumn("Cap (A)", "cap_amps"),
   createFigureColumn("Chargers", "charger_count"),
-  createFigureColumn("Charging", "charging_count", (depot) => depot.connected_count < depot.charger_count),
+  createFigureColumn("Charging", "charging_count", (depot) => countSilent((field) => depot[field]) > 0),
   createFigureColumn("Paused", "paused_count", (depot) => depot.connected_count === 0 && depot.charger_count > 0),
   createFigureColumn("Unresponsive", "unresponsive_count"),
   // Each of these columns appears once a depot has a count.
@@ -90,7 +90,7 @@ export function showFleet(signal) {
 
   renderDepots(undefined);
   void searchChargers();
-  void followEvents(signal, { type: "depot" });
+  void followEvents(signal, { type: "depot,charger,vehicle.at_risk,vehicle.risk_ended" });
   const poller = startPolling(signal, {
     name: "depots",
     followsEvents: true,

@@ -4,9 +4,9 @@
 import { callAPI, describeError, downloadFile } from "./api.js";
 import { createElement, getElement, renderContent, showView } from "./dom.js";
 import { clearFieldError, FieldError, readInstant, showFieldError } from "./fields.js";
-import { createHistoryReport, createShortfallReport, historyPageSize } from "./history_report.js";
+import { createHistoryReport, createShortfallReport, historyPageSize, shortfallPageSize } from "./history_report.js";
 import { bindParameter } from "./navigation.js";
-import { scrollToFirstRow } from "./table.js";
+import { getPageOffset, scrollToFirstRow, setPageOffset } from "./table.js";
 import { browserZone, hasPassed } from "./time.js";
 
 /** The most that one response has. */
@@ -37,15 +37,23 @@ class Section {
     if (!signal.aborted) renderContent(this.selector, ...content);
   }
 
-  /** @param {(signal: AbortSignal, offset: number, showPage: (offset: number) => void) => Promise<Content[]>} loadPage */
-  loadFirstPage(loadPage) {
+  /**
+   * Loads the page that the URL names.
+   * @param {number} pageSize @param {(signal: AbortSignal, offset: number, showPage: (offset: number) => void) => Promise<Content[] | undefined>} loadPage Undefined for a page after the last.
+   */
+  loadPages(pageSize, loadPage) {
+    /** @type {(signal: AbortSignal, offset: number) => Promise<Content[]>} */
+    const loadExistingPage = async (signal, offset) => {
+      setPageOffset(this.selector, pageSize, offset);
+      return (await loadPage(signal, offset, showPage)) ?? loadExistingPage(signal, 0);
+    };
     /** @type {(offset: number) => Promise<void>} */
     const showPage = async (offset) => {
-      await this.loadContent((signal) => loadPage(signal, offset, showPage));
+      await this.loadContent((signal) => loadExistingPage(signal, offset));
       scrollToFirstRow(this.selector);
     };
     this.showText("Loading…");
-    return this.loadContent((signal) => loadPage(signal, 0, showPage));
+    return this.loadContent((signal) => loadExistingPage(signal, getPageOffset(this.selector, pageSize)));
   }
 }
 
@@ -81,12 +89,12 @@ const missingIDText = "Enter a rule, a depot or both. Deleted rules are included
 async function loadHistory(section, query) {
   if (!query.path) return section.showText(missingIDText);
   const parameters = { ...query.parameters, limit: String(historyPageSize) };
-  await section.loadFirstPage(async (signal, offset, showPage) => {
+  await section.loadPages(historyPageSize, async (signal, offset, showPage) => {
     /** @type {CapHistory} */
     const history = await callAPI(query.path, { query: { ...parameters, offset: String(offset) }, signal });
     // Later pages cover the same period, so that new intervals do not shift their rows.
     Object.assign(parameters, { from: history.from, until: history.until });
-    return createHistoryReport(query, history, offset, showPage);
+    return offset > 0 && offset >= history.interval_count ? undefined : createHistoryReport(query, history, offset, showPage);
   });
 }
 
@@ -94,9 +102,9 @@ async function loadHistory(section, query) {
 function loadShortfalls(section, { depot, night }) {
   /** The ranks change during a night, so all pages come from one response. @type {ShortfallList | undefined} */
   let list;
-  return section.loadFirstPage(async (signal, offset, showPage) => {
+  return section.loadPages(shortfallPageSize, async (signal, offset, showPage) => {
     list ??= /** @type {ShortfallList} */ (await callAPI("shortfalls", { query: { ...(depot && { depot }), ...(night && { night }), limit: String(maxShortfallCount) }, signal }));
-    return createShortfallReport(list, offset, showPage);
+    return offset > 0 && offset >= list.shortfalls.length ? undefined : createShortfallReport(list, offset, showPage);
   });
 }
 
@@ -117,7 +125,10 @@ export async function showHistory(signal) {
   const form = getElement("#history-form", HTMLFormElement);
   const [intervals, shortfalls, download] = ["#intervals", "#shortfalls", "#download-status"].map((selector) => new Section(signal, selector));
   const clearResults = () => {
-    for (const section of [intervals, shortfalls]) section.showText("Choose Show to load this query.");
+    for (const section of [intervals, shortfalls]) {
+      section.showText("Choose Show to load this query.");
+      setPageOffset(section.selector, 1, 0);
+    }
     download.showText("");
   };
   const zones = new Set([browserZone, "UTC", ...Intl.supportedValuesOf("timeZone")]);
@@ -127,12 +138,13 @@ export async function showHistory(signal) {
   for (const name of ["from", "until"]) bindParameter(`#history-form [name=${name}]`, () => zone.dispatchEvent(new Event("input")));
 
   const loadAll = async () => {
-    clearResults();
     const query = readQuery(form);
     if (query) await Promise.all([loadHistory(intervals, query), loadShortfalls(shortfalls, query)]);
+    else clearResults();
   };
   form.addEventListener("submit", (event) => {
     event.preventDefault();
+    clearResults();
     void loadAll();
   });
   getElement("#download-history", HTMLButtonElement).addEventListener("click", () => {

@@ -7,7 +7,7 @@ import { createPagedTable, createTable } from "./table.js";
 import { formatInstant, formatPreciseInstant } from "./time.js";
 
 export const historyPageSize = 50;
-const shortfallPageSize = 20;
+export const shortfallPageSize = 20;
 const maxNamedCount = 5;
 
 /** @type {Record<CapInterval["state"], Severity>} */

@@ -24,7 +24,7 @@ const shortfallReasons = {
   cap: "the caps leave too little even for it alone",
   capacity: "the vehicles together need more than the circuit carries",
   uncontrolled: "its charger's limit cannot be changed",
-  not_plugged: "it is overdue",
+  not_plugged: "it is not plugged in",
   fault: "its connector reports a fault",
   stopped: "it is plugged in, but draws nothing",
 };
@@ -105,7 +105,7 @@ function renderNight(depot) {
   const objective = { cost: " It defers charging to lower prices.", peak: " It keeps the peak low.", "": "" }[depot.objective ?? ""];
   const omission = depot.vehicles.length > maxDrawnVehicleCount ? ` Only the ${maxDrawnVehicleCount} worst vehicles are drawn.` : "";
   renderContent("#readiness-summary", ...createCallouts(depot));
-  renderContent("#night-note", `This is the plan's forecast, in ${depot.time_zone} time. The cap is what the root circuit leaves for chargers; those below it may allow less.${objective}${omission}`);
+  renderContent("#night-note", `This is the plan's forecast, in ${depot.time_zone} time. The cap is the most that the chargers can draw together, under all ratings and caps.${objective}${omission}`);
   /** @type {(vehicle: VehicleReadiness) => string} */
   const describeVehicle = (vehicle) => `${getVehicleName(vehicle)}: ${badges[vehicle.state][1]}. ${explainVehicle(vehicle, depot.time_zone)}`.trim();
   renderContent("#night", depot.load.length > 0 ? createNightChart(depot, getElement("#night", HTMLElement).clientWidth, describeVehicle) : "");
@@ -134,11 +134,16 @@ export function watchReadiness(signal, depotID, describeError) {
   return firstRender.promise;
 }
 
+/** @param {FleetReadiness} fleet @returns {string[]} */
+function listDepotsWithoutForecast({ depots, unreported_depots: unreported = [] }) {
+  return [...unreported, ...depots.filter((depot) => depot.plan === "pending").map((depot) => depot.depot)];
+}
+
 /** @param {FleetReadiness} fleet */
-function renderFleetTotals({ depots, unreported_depots: unreported = [] }) {
+function renderFleetTotals(fleet) {
+  const { depots } = fleet;
   const shortCount = sumBy(depots, (depot) => depot.short_count);
-  const pending = depots.filter((depot) => depot.plan === "pending").map((depot) => depot.depot);
-  const unknown = [...unreported, ...pending];
+  const unknown = listDepotsWithoutForecast(fleet);
   const prefix = unknown.length > 0 ? "≥ " : "";
   renderTotals([
     { label: "Vehicles planned", value: prefix + formatNumber(sumBy(depots, (depot) => depot.vehicle_count)), note: `in ${formatCount(depots.length, "depot")}` },
@@ -161,13 +166,14 @@ export function showReadiness(signal) {
       title: "Depot", className: "detail", render: ({ depot }) => createElement("a", { href: getDepotURL(depot) }, depot),
     });
     const isUnplanned = fleet?.depots.length === 0 && !fleet.unreported_depots;
-    const emptyText = isUnplanned ? "No depot has a departure or a default. Add them with “ampgrant departure apply” or “ampgrant plan set”." : "No vehicle to list.";
+    const plannedText = fleet && listDepotsWithoutForecast(fleet).length > 0 ? "The vehicles of the depots without a forecast are not known." : "No vehicle to list.";
+    const emptyText = isUnplanned ? "No depot has a departure or a default. Add them with “ampgrant departure apply” or “ampgrant plan set”." : plannedText;
     if (fleet) renderFleetTotals(fleet);
     renderTable("#vehicles", { columns, getKey, emptyText, pageSize: 100 }, fleet?.vehicles);
     renderContent("#vehicles-note", fleet?.vehicles.length === maxFleetVehicleCount ? `These are the ${formatNumber(maxFleetVehicleCount)} worst. A depot's page has all of its vehicles.` : "");
   };
   render(undefined);
-  void followEvents(signal, { type: "vehicle.at_risk,vehicle.risk_ended" });
+  void followEvents(signal, { type: "depot,charger,vehicle.at_risk,vehicle.risk_ended" });
   startPolling(signal, {
     name: "readiness",
     followsEvents: true,

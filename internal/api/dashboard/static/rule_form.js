@@ -39,6 +39,7 @@ function readPower(input, maximum) {
 /** Accepts no separator, because 1.000 is one to some people and a thousand to others. @param {HTMLInputElement} input @param {Effect} effect @returns {number} */
 function readInteger(input, { unit, minimum, maximum }) {
   if (unit === "W" && /[km]W\s*$/i.test(input.value)) return readPower(input, maximum);
+  if (/\d\s*[km]?W\s*$/i.test(input.value) && unit !== "W") throw new FieldError(input, `This effect takes no power. For ${input.value.trim()}, choose one with the unit W, such as “Cap the power”.`);
   const text = input.value.normalize("NFKC").replace(/[−–]/, "-").replace(new RegExp(`${unit}\\s*$`, "i"), "").trim();
   const range = `a whole number from ${formatNumber(minimum)} to ${maximum}`;
   if (/\d[\s.,'’]+\d/.test(text)) throw new FieldError(input, `“${text}” can be read in more than one way. Enter ${range}, without a comma, point or space.`);

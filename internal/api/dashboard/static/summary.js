@@ -58,6 +58,11 @@ function countDisconnected(sum) {
   return sum("charger_count") - sum("connected_count");
 }
 
+/** @param {Sum} sum @returns {number} The chargers whose vehicles are not known. A disconnected one is unresponsive too, unless its controller has only just started. */
+export function countSilent(sum) {
+  return Math.max(countDisconnected(sum), sum("unresponsive_count"));
+}
+
 /** @type {{label: string, field: keyof DepotFigures, unit?: string, describe: (sum: Sum) => {note: string, isLow?: boolean, isLowerBound?: boolean}}[]} */
 const totals = [
   { label: "Exposure", field: "exposure_amps", unit: "A", describe: (sum) => ({ note: `of a cap of ${formatNumber(sum("cap_amps"))} A` }) },
@@ -66,8 +71,8 @@ const totals = [
     field: "charging_count",
     describe(sum) {
       const isLow = sum("charging_count") < sum("plugged_count");
-      if (countDisconnected(sum) === 0) return { note: `of ${formatNumber(sum("plugged_count"))} plugged in`, isLow };
-      return { note: `unknown at ${formatCount(countDisconnected(sum), "disconnected charger")}`, isLow, isLowerBound: true };
+      if (countSilent(sum) === 0) return { note: `of ${formatNumber(sum("plugged_count"))} plugged in`, isLow };
+      return { note: `unknown at ${formatCount(countSilent(sum), countSilent(sum) > countDisconnected(sum) ? "unresponsive charger" : "disconnected charger")}`, isLow, isLowerBound: true };
     },
   },
   {

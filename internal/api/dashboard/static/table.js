@@ -59,10 +59,21 @@ function getPageParameter(selector) {
   return `${selector.slice(1)}-page`;
 }
 
+/** @param {string} selector @param {number} pageSize @returns {number} The offset of the page that the URL names. */
+export function getPageOffset(selector, pageSize) {
+  const page = Number(getRoute().parameters.get(getPageParameter(selector)));
+  return Number.isSafeInteger(page) && page > 1 ? (page - 1) * pageSize : 0;
+}
+
+/** @param {string} selector @param {number} pageSize @param {number} offset */
+export function setPageOffset(selector, pageSize, offset) {
+  setParameter(getPageParameter(selector), offset > 0 ? String(offset / pageSize + 1) : "");
+}
+
 /** @template Row @param {string} selector @param {Row[]} rows @param {number} pageSize @returns {Page<Row>} The page that the user has chosen. */
 export function selectPage(selector, rows, pageSize = defaultPageSize) {
-  const chosenOffset = (Number(getRoute().parameters.get(getPageParameter(selector))) - 1) * pageSize;
-  const offset = chosenOffset > 0 && chosenOffset < rows.length && chosenOffset % pageSize === 0 ? chosenOffset : 0;
+  const chosenOffset = getPageOffset(selector, pageSize);
+  const offset = chosenOffset < rows.length ? chosenOffset : 0;
   return { rows: rows.slice(offset, offset + pageSize), offset, totalCount: rows.length };
 }
 
@@ -79,7 +90,7 @@ export function scrollToFirstRow(selector) {
 export function renderTable(selector, table, rows) {
   if (!rows) return renderContent(selector, createElement("p", { class: "muted" }, "Not known yet."));
   const content = createPagedTable(table, selectPage(selector, rows, table.pageSize), (offset) => {
-    setParameter(getPageParameter(selector), offset > 0 ? String(offset / (table.pageSize ?? defaultPageSize) + 1) : "");
+    setPageOffset(selector, table.pageSize ?? defaultPageSize, offset);
     renderTable(selector, table, rows);
     scrollToFirstRow(selector);
     table.handlePageChange?.();

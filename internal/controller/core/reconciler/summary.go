@@ -74,7 +74,7 @@ func (r *Reconciler) buildSummary(now unit.Instant) *wire.DepotSummary {
 		progress := r.chargers[index].progress
 		// A charger whose lease has ended keeps its target, but its fallback may be below the vehicle's minimum.
 		limitAmps, targetAmps := r.describeSteps(now, index)
-		isCharging := progress.IsConnected && limitAmps >= max(progress.Demand.MinAmps, 1)
+		isCharging := progress.IsConnected && progress.GetState() != delivery.Silent && limitAmps >= max(progress.Demand.MinAmps, 1)
 		countIf(&summary.OverdrawingCount, r.authority.GetCharger(index).IsOverdrawing())
 		countIf(&summary.BoundCount, r.authority.GetCharger(index).IsBound())
 		countIf(&summary.ConnectedCount, progress.IsConnected)
