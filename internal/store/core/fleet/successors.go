@@ -191,3 +191,21 @@ func (t successorTable) findPairedAncestor(edit *DepotEdit, circuit *wire.Circui
 	}
 	return ""
 }
+
+// ListDepotRenames returns the old and the new id of each removed depot whose chargers go to one new depot, unless that also gets those of another removed one.
+func (p *TopologyPlan) ListDepotRenames() (renames [][2]string) {
+	sourceCounts := map[string]int{}
+	for _, edit := range p.Edits {
+		if edit.NewConfig != nil {
+			continue
+		}
+		successors := p.listNewSuccessors(edit.OldConfig)
+		for _, successor := range successors {
+			sourceCounts[successor.ID]++
+		}
+		if len(successors) == 1 {
+			renames = append(renames, [2]string{edit.ID, successors[0].ID})
+		}
+	}
+	return slices.DeleteFunc(renames, func(rename [2]string) bool { return sourceCounts[rename[1]] > 1 })
+}

@@ -151,6 +151,8 @@ const (
 	RoundedReadingPower = Behavior(Version5)
 	// NoFormerTariffs keeps nothing of a replaced tariff, so its successor prices the energy that is reported late.
 	NoFormerTariffs = Behavior(Version5)
+	// RenamesLeavePlanningItems keeps the departures, vehicles, plan settings and tariff of a renamed depot under its old id.
+	RenamesLeavePlanningItems = Behavior(Version5)
 	// DistinctFormsOfACreation takes "If-None-Match: *" and the version 0 under one idempotency key for different requests.
 	DistinctFormsOfACreation = Behavior(Version5)
 )

@@ -64,6 +64,17 @@ func (s *State) applyPlanningBatch(write *wire.Write, caller *wire.Token, batch 
 	return &wire.WriteResult{Version: s.revision}
 }
 
+// renamePlanningItems follows a change of the topology. The former tariff prices what the old depot's owner has yet to report.
+func (s *State) renamePlanningItems(plan *fleet.TopologyPlan) {
+	var changes []plandata.Change
+	for _, rename := range plan.ListDepotRenames() {
+		changes = append(changes, s.planning.RenameDepot(rename[0], rename[1], s.revision+1)...)
+	}
+	if len(changes) > 0 {
+		s.publishPlanningChanges(slices.Concat(changes, s.planning.RecordFormerTariffs(changes, s.rules.Clock.UnixMicros)))
+	}
+}
+
 // publishPlanningChanges starts a revision. That of a depot stays, since its grants need not be sent again.
 func (s *State) publishPlanningChanges(changes []plandata.Change) {
 	s.revision++

@@ -130,6 +130,44 @@ func TestDepartureChangesNoGrantAndExpiresAfterADay(t *testing.T) {
 	require.Len(t, h.listItems(planning.KindDeparture), 1)
 }
 
+func TestRenamedDepotKeepsItsItems(t *testing.T) {
+	for name, test := range map[string]struct {
+		deletedIDs []string
+		depots     []*wire.Depot
+		isVersion5 bool
+		expectedID string
+	}{
+		"a rename":              {[]string{"north"}, []*wire.Depot{newDepot("east", "n1", "n2")}, false, "east"},
+		"a rename at version 5": {[]string{"north"}, []*wire.Depot{newDepot("east", "n1", "n2")}, true, "north"},
+		"a split":               {[]string{"north"}, []*wire.Depot{newDepot("east", "n1"), newDepot("west", "n2")}, false, "north"},
+		"a merger":              {[]string{"north", "south"}, []*wire.Depot{newDepot("east", "n1", "n2", "s1")}, false, "north"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newFleetHarness(t)
+			if test.isVersion5 {
+				h.downgradeToVersion5()
+			}
+			h.requireSaved(newPlanningWrite(
+				newVehicle("v1", "north", "t1"), h.newDeparture("d1", "", "", "n1", time.Hour), &wire.PlanningItem{Settings: &wire.PlanSettings{DepotId: "north", Objective: "cost"}},
+				&wire.PlanningItem{Tariff: &wire.Tariff{DepotId: "north", Currency: "EUR", BaseMicrosPerKwh: new(int64(100_000))}},
+			))
+			write := newTopologyWrite(test.deletedIDs, test.depots...)
+			write.GetTopology().AllowLoosening = true
+			h.requireSaved(write)
+			h.state = restoreCopy(t, h.state.TakeSnapshot())
+			for _, kind := range []wire.PlanningKind{planning.KindDeparture, planning.KindVehicle, planning.KindSettings, planning.KindTariff} {
+				items := h.listItems(kind)
+				require.Len(t, items, 1)
+				require.Equal(t, test.expectedID, planning.GetHeader(items[0]).DepotID)
+			}
+			if items := h.getDepot("east").items; test.expectedID == "east" {
+				require.Equal(t, []any{1, "v1", "cost", "EUR"},
+					[]any{len(items.ListDepartures()), items.FindVehicle(charger.HashVehicleID("t1")).GetId(), items.GetSettings().GetObjective(), items.GetTariff().GetCurrency()})
+			}
+		})
+	}
+}
+
 func TestRefusedPlanningBatchChangesNothing(t *testing.T) {
 	h := newFleetHarness(t)
 	h.requireSaved(newPlanningWrite(newVehicle("v1", "north", "t1")))

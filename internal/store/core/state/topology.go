@@ -43,5 +43,8 @@ func (s *State) changeTopology(write *wire.Write, change *wire.TopologyChange) *
 	s.fleet.CopyHighReadings(plan)
 	s.rebuildDepots(plan.Layouts)
 	s.mergeLostEpochs(false)
+	if !s.isReplaying(migrate.RenamesLeavePlanningItems) {
+		s.renamePlanningItems(plan)
+	}
 	return &wire.WriteResult{Version: s.fleet.TopologyRevision}
 }
