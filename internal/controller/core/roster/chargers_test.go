@@ -81,6 +81,10 @@ func TestExpectedVehicleAtAChargerThatCannotChargeIt(t *testing.T) {
 	f.reportConnectors(0, &chargerpb.Connector{State: faulted})
 	assert.Equal(t, []string{"short by 4.0 h: fault"}, f.listStates())
 
+	f.putDeparture("small", 12, 0.05, &wire.Departure{ChargerId: "a", BatteryWh: 100_000, ArrivalUnixMicros: getMicros(9)})
+	assert.Equal(t, "short", f.planDeparture("small").State, "its whole need is within the tolerance")
+	f.items = f.items.Apply(&wire.PlanningUpdate{DeletedItems: []*wire.PlanningItemId{{Kind: wire.PlanningKind_PLANNING_KIND_DEPARTURE, Id: "small"}}})
+
 	f.chargers[0].IsUncontrolled, f.chargers[0].IsUnreachable = true, true
 	assert.True(t, f.reportConnectors(0, &chargerpb.Connector{State: available}))
 	assert.Equal(t, []string{"unknown"}, f.listStates())

@@ -130,7 +130,8 @@ func (s *stay) addEarlierEnergy(energyWh int64) {
 // recordPluggedSessions follows matchDepartures.
 func (d *depot) recordPluggedSessions() {
 	for _, s := range d.stays {
-		if s.departure != nil {
+		// A vehicle that is not identified yet would pass for another one between two sessions of a stay.
+		if s.departure != nil && !s.lacksSession && !d.isUnconfirmed(s) {
 			earlier := d.memory.sessions[s.departure.Id]
 			d.memory.sessions[s.departure.Id] = append(earlier, new(*s))
 			s.addEarlierEnergy(s.sumEarlierEnergy(earlier))

@@ -60,6 +60,42 @@ func TestEnergyOfAStayIsTheSumOfItsSessions(t *testing.T) {
 	}
 }
 
+func TestConnectorWithoutASessionDoesNotSplitAStay(t *testing.T) {
+	for name, report := range map[string]func(*fixture){
+		"preparing": func(f *fixture) {
+			f.reportConnectors(0, &chargerpb.Connector{State: chargerpb.ConnectorState_CONNECTOR_STATE_PREPARING})
+		},
+		"only a stored demand": func(f *fixture) {
+			f.chargers[0].Connectors, f.chargers[0].HasAnswered = nil, false
+			f.reportDemand(16, 0)
+		},
+	} {
+		f := newFixture(t, 48)
+		f.putDeparture("d", 8, 3, &wire.Departure{ChargerId: "a"})
+		connector := f.reportCharging("van", 2)
+		f.computePlan()
+		f.hours = 0.1
+		f.reportEnd(connector)
+		f.computePlan()
+		f.hours = 0.2
+		report(f)
+		f.computePlan()
+		f.reportConnectors(0, f.newConnector("van"))
+		assert.EqualValues(t, 2*fullHourWh, f.planDeparture("d").DeliveredWh, name)
+	}
+}
+
+func TestFullVehicleIsNotTriedAgain(t *testing.T) {
+	for chargingHours, hasRank := range map[float64]bool{0.003: true, 1: false} {
+		f := newFixture(t, 48)
+		f.putDefault("")
+		f.reportCharging("", chargingHours, suspended, paused)
+		f.hours = 1
+		f.computePlan()
+		assert.Equal(t, hasRank, f.result.Chargers[0].Planned.Problem == "")
+	}
+}
+
 func TestStateOfAChargedAndParkedVehicle(t *testing.T) {
 	for name, test := range map[string]struct {
 		departureHours, arrivalHours, planHours float64

@@ -28,7 +28,7 @@ const (
 
 // getFullness is the only test for StateReady.
 func (s *stay) getFullness() fullness {
-	percent, hasEnded := s.getReportedPercent(), s.hasStopped || s.hasLeft || s.isFaulted
+	percent, hasEnded := s.getReportedPercent(), s.hasStopped || s.hasLeft || s.isFaulted && s.isPlugged
 	isPercentCurrent := percent > 0 && s.deliveredWh-s.chargeSampleWh <= planning.MinEnergyWh
 	switch neededWh := s.getNeededWh(); {
 	case s.hasReachedTarget(), s.hasDelivered(100), s.hasChargeTarget() && percent >= s.targetPercent-1:

@@ -48,7 +48,7 @@ func (d *depot) buildPluggedSession(g *group) chargeplan.Session {
 	if len(g.stays) > 1 {
 		g.watts, g.divisor = max(int64(min(c.Demand.MaxAmps, config.MaxAmps))*chargeplan.GetWattsPerAmp(d.Layout, first.charger), 1), d.getDivisor(first.charger)
 		session = g.mergeStays(d.Now)
-	} else if session.ShareCount = max(d.getDivisor(first.charger), 1+first.sharerCount); first.hasStopped && !session.IsSatisfied && !first.isRetryDue {
+	} else if session.ShareCount = max(d.getDivisor(first.charger), 1+first.sharerCount); first.hasStopped && !session.IsSatisfied && (!first.isRetryDue || first.getFullness() == full) {
 		session.Departure = 0 // It may be full or may go on at any time. Either way, its equal share is right.
 	}
 	session.MinAmps, session.MaxAmps = c.Demand.MinAmps, min(c.Demand.MaxAmps, cmp.Or(session.MaxAmps, unit.Unlimited))

@@ -43,6 +43,8 @@ type stay struct {
 	isPlugged, isDemanding, isFaulted bool
 	// hasLeft is set for an absent vehicle that has been plugged in for this departure.
 	hasLeft bool
+	// lacksSession is set for a plugged vehicle that is not authorized yet.
+	lacksSession bool
 	// isDoubtful is set for an ended session that may have been for an earlier departure, and for an absent vehicle whose last one is.
 	isDoubtful bool
 	// isRetryDue is set for a stopped vehicle that is to be offered current again.
@@ -146,7 +148,7 @@ func (d *depot) newSessionStay(charger int, report connectors.Report, session *c
 // newConnectorStay returns the stay of a plugged vehicle, with its own needs.
 func (d *depot) newConnectorStay(charger int, report connectors.Report, tracked *sessionTracker) *stay {
 	s, demand := d.newSessionStay(charger, report, report.Session), d.Chargers[charger].Demand
-	s.isPlugged, s.isFaulted = true, isOutOfOrder(report.State)
+	s.isPlugged, s.isFaulted, s.lacksSession = true, isOutOfOrder(report.State), report.Session == nil
 	s.hasStopped, s.hasDrawnUntilStop, s.wasSuspended, s.isRetryDue = tracked.hasStopped, tracked.hasDrawn(), tracked.wasSuspended, tracked.isRetryDue(d.Instant)
 	s.isDemanding = demand.MaxAmps > 0 && !demand.IsDoubtful && !s.isFaulted && report.State != chargerpb.ConnectorState_CONNECTOR_STATE_FINISHED
 	if leavesAt := d.convertClock(report, report.Session.GetNeeds().GetDepartureAt()); leavesAt > max(d.Now.Add(-maxOverstay), s.arrival.Add(minOwnStay)) {
