@@ -11,12 +11,14 @@ import (
 )
 
 // zoneFlagNames starts with the flag that the others need.
-var zoneFlagNames = []string{"zone-round-trip", "zone-jitter", "zone-loss", "congestion-control"}
+var zoneFlagNames = []string{"zone-round-trip", "zone-jitter", "zone-loss", "zone-rate", "zone-near-round-trip", "congestion-control"}
 
 func addZoneFlags(flags *pflag.FlagSet, config *zones.Config) {
 	flags.DurationVar(&config.RoundTrip, "zone-round-trip", 0, "put the servers into three zones with this round trip between them (needs root)")
 	flags.DurationVar(&config.Jitter, "zone-jitter", 0, "most that is added to a round trip between zones (default: a tenth of it)")
 	flags.Float64Var(&config.LossPercent, "zone-loss", 0, "`percent` of the packets between zones that are lost")
+	flags.Float64Var(&config.MegabitsPerSecond, "zone-rate", 0, "`Mbit/s` in each direction between two zones (default: no limit)")
+	flags.DurationVar(&config.NearRoundTrip, "zone-near-round-trip", 0, "give the first two zones this round trip, without loss or a limit")
 	flags.StringVar(&config.CongestionControl, "congestion-control", "cubic", "TCP's `algorithm` between zones: "+strings.Join(zones.CongestionControls, " or "))
 }
 

@@ -13,7 +13,7 @@ import (
 // Count is the number of zones. They are numbered from 1.
 const Count = 3
 
-const maxRoundTrip = time.Second
+const maxRoundTrip, minMegabitsPerSecond = time.Second, 0.01
 
 // CongestionControls lists the values of Config.CongestionControl.
 var CongestionControls = []string{"cubic", "bbr"}
@@ -26,6 +26,10 @@ type Config struct {
 	// LossPercent applies to each direction.
 	LossPercent       float64
 	CongestionControl string
+	// MegabitsPerSecond, unless it is 0, limits each direction between two zones.
+	MegabitsPerSecond float64
+	// NearRoundTrip, unless it is 0, is that between the zones 1 and 2, which then have no jitter, loss or limit.
+	NearRoundTrip time.Duration
 }
 
 // IsEnabled reports whether there are zones.
@@ -42,10 +46,22 @@ func (c Config) Validate() error {
 		return fmt.Errorf("zone jitter %v is not between 0 and %v", c.Jitter, maxRoundTrip)
 	case !(c.LossPercent >= 0 && c.LossPercent < 100):
 		return fmt.Errorf("zone loss of %v percent is not at least 0 and below 100", c.LossPercent)
+	case c.NearRoundTrip < 0 || c.NearRoundTrip > c.RoundTrip:
+		return fmt.Errorf("near round trip %v is not between 0 and the zone round trip of %v", c.NearRoundTrip, c.RoundTrip)
+	case !(c.MegabitsPerSecond == 0 || c.MegabitsPerSecond >= minMegabitsPerSecond):
+		return fmt.Errorf("zone rate of %v Mbit/s is neither 0 nor at least %v", c.MegabitsPerSecond, minMegabitsPerSecond)
 	case !slices.Contains(CongestionControls, c.CongestionControl):
 		return fmt.Errorf("congestion control %q is not one of %v", c.CongestionControl, CongestionControls)
 	}
 	return nil
+}
+
+// getLinkConfig returns the Config of the link between two different zones.
+func (c Config) getLinkConfig(from, to byte) Config {
+	if c.NearRoundTrip > 0 && from < Count && to < Count {
+		return Config{RoundTrip: c.NearRoundTrip}
+	}
+	return c
 }
 
 // A host owns 10.200.ZONE.NUMBER, and the others dial 10.201.ZONE.NUMBER, which is routed to a TUN device.

@@ -17,6 +17,8 @@ const (
 	maxPacketBytes = 1500
 	// maxDelayedPacketCount is 0.8 s at 1 Gbit/s, for each direction between two zones. Further packets are lost.
 	maxDelayedPacketCount = 1 << 16
+	// maxQueueDelay is the wait for a link with a limited rate beyond which a packet is lost.
+	maxQueueDelay = 100 * time.Millisecond
 	// The offsets are those of an IPv4 header.
 	sourceOffset, destinationOffset, minHeaderBytes = 12, 16, 20
 )
@@ -39,6 +41,8 @@ type forwarder struct {
 	goroutines sync.WaitGroup
 	// queues is indexed by the zones of the sender and the receiver, less 1.
 	queues [Count][Count]chan delayedPacket
+	// idleTimes is indexed alike, and has the time by which each link has sent its packets.
+	idleTimes [Count][Count]time.Time
 
 	mutex   sync.RWMutex
 	blocked map[hostLink]int
@@ -74,14 +78,27 @@ func (f *forwarder) routePackets(random *rand.Rand) {
 		case !isValid || f.isBlocked(link):
 		case from == to || from == 0 || to == 0:
 			_, _ = f.device.Write(packet) // A failure is a lost packet.
-		case 100*random.Float64() >= f.config.LossPercent:
-			delay := (f.config.RoundTrip + time.Duration(random.Float64()*float64(f.config.Jitter))) / 2
-			select {
-			case f.queues[from-1][to-1] <- delayedPacket{slices.Clone(packet), time.Now().Add(delay)}:
-			default:
+		default:
+			if dueAt, isLost := f.schedulePacket(from, to, length, random); !isLost {
+				select {
+				case f.queues[from-1][to-1] <- delayedPacket{slices.Clone(packet), dueAt}:
+				default:
+				}
 			}
 		}
 	}
+}
+
+func (f *forwarder) schedulePacket(from, to byte, sizeBytes int, random *rand.Rand) (dueAt time.Time, isLost bool) {
+	config, idleAt, sentAt := f.config.getLinkConfig(from, to), &f.idleTimes[from-1][to-1], time.Now()
+	if 100*random.Float64() < config.LossPercent || idleAt.Sub(sentAt) > maxQueueDelay {
+		return dueAt, true
+	}
+	if config.MegabitsPerSecond > 0 {
+		sentAt = sentAt.Add(max(idleAt.Sub(sentAt), 0) + time.Duration(8*float64(sizeBytes)/config.MegabitsPerSecond*float64(time.Microsecond)))
+		*idleAt = sentAt
+	}
+	return sentAt.Add((config.RoundTrip + time.Duration(random.Float64()*float64(config.Jitter))) / 2), false
 }
 
 // translateAddresses turns a packet from an owned to a dialed address into one from a dialed to an owned
