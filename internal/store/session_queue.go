@@ -62,16 +62,18 @@ func (s *session) takeMessage() *wire.SessionUpdate {
 	if s.ctx.Err() != nil || !isOrdered && !s.largeUpdates.hasMessage() {
 		return nil
 	}
-	message := s.selectMessage(isOrdered, q.window.GetRoom(isOrdered))
+	roomBytes := q.window.GetRoom(isOrdered)
+	message := s.selectMessage(isOrdered, roomBytes)
 	switch {
 	case s.ctx.Err() != nil:
 		return nil
+	case roomBytes == stream.Unlimited:
 	case message != nil:
 		q.window.ChargeBytes(message.SizeVT())
 	case q.retryTimer == nil:
-		q.retryTimer = time.AfterFunc(stream.PollInterval, func() { s.sender.Flush() })
+		q.retryTimer = time.AfterFunc(q.window.GetPollInterval(), func() { s.sender.Flush() })
 	default:
-		q.retryTimer.Reset(stream.PollInterval)
+		q.retryTimer.Reset(q.window.GetPollInterval())
 	}
 	return message
 }

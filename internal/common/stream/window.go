@@ -19,8 +19,7 @@ const (
 	minRoomBytes = 1 << 10
 	// maxMeasurementAge spares a busy connection a system call for each message.
 	maxMeasurementAge = 5 * time.Millisecond
-	// PollInterval is the wait of a sender whose Window has no room.
-	PollInterval = 2 * time.Millisecond
+	minPollInterval   = 2 * time.Millisecond
 	// Unlimited is the room of a near peer, whose backlog comes from its CPU and not from the network.
 	Unlimited = math.MaxInt
 )
@@ -47,6 +46,7 @@ type Window struct {
 	// samples is oldest first, and roomBytes is the result of the latest measurement less the charges since.
 	samples   []deliverySample
 	roomBytes int
+	roundTrip time.Duration
 }
 
 // NewWindow takes the context of a stream.
@@ -88,15 +88,21 @@ func (w *Window) GetRoom(usesReserve bool) int {
 	return roomBytes
 }
 
+// GetPollInterval returns the wait of a sender that has found no room. It grows with the round trip, since many sites may be cut off at once.
+func (w *Window) GetPollInterval() time.Duration {
+	return min(max(minPollInterval, w.roundTrip/8), queueDelay/4)
+}
+
 // ChargeBytes follows each message that is sent. The next measurement replaces the charge by the compressed size.
 func (w *Window) ChargeBytes(sizeBytes int) {
 	w.roomBytes -= sizeBytes
 }
 
 func (w *Window) recordDelivery(delivery Delivery, now time.Time) {
-	if count := len(w.samples); count == 0 || now.Sub(w.samples[count-1].measuredAt) >= PollInterval/2 {
+	if count := len(w.samples); count == 0 || now.Sub(w.samples[count-1].measuredAt) >= minPollInterval/2 {
 		w.samples = append(w.samples, deliverySample{now, delivery.AcknowledgedBytes})
 	}
+	w.roundTrip = delivery.MinRoundTrip
 	period := delivery.MinRoundTrip + max(queueDelay, delivery.MinRoundTrip/4)
 	for now.Sub(w.samples[0].measuredAt) > period {
 		w.samples = w.samples[1:]
@@ -147,7 +153,7 @@ func setWindow(ctx context.Context, isSite bool) {
 // waitForRoomLocked ends at the latest when the socket is closed.
 func (s *Socket) waitForRoomLocked() (roomBytes int) {
 	for roomBytes = s.window.GetRoom(false); roomBytes == 0; roomBytes = s.window.GetRoom(false) {
-		time.Sleep(PollInterval)
+		time.Sleep(s.window.GetPollInterval())
 	}
 	return roomBytes
 }
