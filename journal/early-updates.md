@@ -71,7 +71,20 @@ That is not so for a start, whose horizon lasts only 5 s, nor for an edit or a b
 
 In each, an update that nothing may overtake was waiting, so a blocked path should give the same. That was not shown by a run. Treating a confirmation of over 2 s as a gap did not fix the last.
 
+## Very many rules in one depot
+
+An early cap still waited for the depot's lock, which the start of 960,000 rules held for 1.3 to 2.2 s. Their indexes are copy-on-write, so they are now built in copies and swapped in, which takes 47 ms.
+Applying them in slices was not built, since no state between two slices is a saved one. On 3 busy cores:
+
+| The slowest cut in that depot | Before, on 8 cores | Now | Of that, the store's write |
+|---|---|---|---|
+| Across the start | 2.3 s | 0.60 and 0.63 s | All |
+| Across an edit | Not measured | 1.1 s | 1.04 s |
+| In a takeover | 3.5 s | 2.6 s | 0.7 s |
+
 ## What remains
 
 - An edit sends all rules of its depot again, and readings cannot pass it. Sending only those of new chargers would end that, but changes what the members hash.
-- A depot's first update: its new owner cuts nothing before it has all rules.
+- A depot's first update: its new owner cuts nothing before it has all rules. Starting from the decisive rules alone would need a mode that renews no lease past an unknown start.
+- The store's applier copies a depot's rules in one step, which is the 1.04 s above.
+- Bodies that need over 256 MiB take turns at an api node. Beside four senders of such safety batches, the slowest of 100 small cuts took 0.92 s, and 4 of 27 batches got 429. A cut inside such a body is late in any case.

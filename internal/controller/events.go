@@ -100,11 +100,7 @@ func (c *Controller) applyQueuedEvents(d *depot) {
 		}
 		if <-event.large.arrived; !event.large.isAbandoned {
 			slots.acquire(d)
-			c.applyAndStep(d, func() {
-				update := event.large.decode()
-				d.events.isBusy.Store(true)
-				event.applyLarge(update)
-			})
+			c.applyAndStep(d, func() { event.applyLarge(event.large.decode()) })
 			slots.release()
 		}
 		event.large.isFinished.Store(true)

@@ -71,11 +71,16 @@ func (c *Controller) applyDepotUpdate(change *wire.DepotUpdate, wide *policy.Wid
 		// that this incarnation has applied, so none is started twice (S10).
 		return c.startEpoch(change, wide, readings)
 	}
-	apply := func(r *reconciler.Reconciler, change *wire.DepotUpdate) {
+	// prepared is nil for a small update.
+	apply := func(r *reconciler.Reconciler, change *wire.DepotUpdate, prepared *reconciler.PreparedUpdate) {
 		if isNewStream {
 			r.HandleStreamReset()
 		}
-		r.HandleUpdate(c.readInstant(), change, wide)
+		if prepared != nil {
+			r.HandlePreparedUpdate(c.readInstant(), prepared, wide)
+		} else {
+			r.HandleUpdate(c.readInstant(), change, wide)
+		}
 		r.HandleReadings(c.readInstant(), readings)
 		if change.Assignment != nil {
 			c.replaceClaim(d, r.GetClaim())
@@ -88,11 +93,16 @@ func (c *Controller) applyDepotUpdate(change *wire.DepotUpdate, wide *policy.Wid
 	}
 	if isLargeUpdate(change) {
 		c.queueEvent(d, storeEvent{isBarrier: isBarrier, large: c.session.largeUpdates.addUpdate(d, change, c.readClock()), applyLarge: func(change *wire.DepotUpdate) {
-			d.useReconciler(func(r *reconciler.Reconciler) { apply(r, change) })
+			var prepared *reconciler.PreparedUpdate
+			if d.useReconciler(func(r *reconciler.Reconciler) { prepared = r.PrepareUpdate(change) }) {
+				prepared.IndexRules()
+				d.events.isBusy.Store(true)
+				d.useReconciler(func(r *reconciler.Reconciler) { apply(r, change, prepared) })
+			}
 		}})
 	} else {
 		change.DecodeRules()
-		isApplied = c.submitEvent(d, isBarrier, func(r *reconciler.Reconciler) { apply(r, change) })
+		isApplied = c.submitEvent(d, isBarrier, func(r *reconciler.Reconciler) { apply(r, change, nil) })
 	}
 	d.events.receivedRevision = max(d.events.receivedRevision, change.Revision)
 	if isApplied {

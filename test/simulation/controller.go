@@ -220,7 +220,7 @@ func (c *controller) applyChange(change *wire.DepotUpdate, wide *policy.WideRule
 		if isNewStream {
 			depot.reconciler.HandleStreamReset()
 		}
-		depot.reconciler.HandleUpdate(c.readClock(), change, wide)
+		c.handleDepotUpdate(depot, change, wide)
 		depot.reconciler.HandleReadings(c.readClock(), c.timeline.DateReadings(change.Readings))
 		if change.Assignment != nil {
 			depot.layoutRevision, depot.editedAt = change.Assignment.EditRevision, c.now

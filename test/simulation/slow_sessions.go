@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
@@ -89,6 +90,17 @@ func (c *controller) handleEarlyUpdate(s *session, update *wire.SessionUpdate) {
 		}
 	}
 	c.stepDepots()
+}
+
+// handleDepotUpdate treats some updates of a slow session as large ones, whose rules are indexed in copies.
+func (c *controller) handleDepotUpdate(depot *ownedDepot, change *wire.DepotUpdate, wide *policy.WideRules) {
+	if !c.options.HasSlowSessions || c.drawBool(0.5) {
+		depot.reconciler.HandleUpdate(c.readClock(), change, wide)
+		return
+	}
+	prepared := depot.reconciler.PrepareUpdate(change)
+	prepared.IndexRules()
+	depot.reconciler.HandlePreparedUpdate(c.readClock(), prepared, wide)
 }
 
 // isOvertaken is true while the depot lacks updates that a confirmation has overtaken. Its owner answers for no rule then.

@@ -53,9 +53,10 @@ type Policy struct {
 	changedCounters []int32
 	early           EarlyLimits
 
-	layout    *layout.Layout
-	rulesByID *btree.Map[string, *wire.Rule]
-	index     effectIndex
+	layout     *layout.Layout
+	rulesByID  *btree.Map[string, *wire.Rule]
+	index      effectIndex
+	batchCount uint64
 	// wide is in the index only with decisiveWideRules.
 	wide              WideSelection
 	decisiveWideRules []*wire.Rule
@@ -132,6 +133,7 @@ func (p *Policy) TakeChangedCounters() (counters []int32) {
 // Apply deletes rules, where they exist, and then adds or replaces rules. It reports
 // whether the limits changed.
 func (p *Policy) Apply(put []*wire.Rule, deletedIDs []string) (changed bool) {
+	p.batchCount++
 	for _, id := range deletedIDs {
 		if deleted, exists := p.rulesByID.Delete(id); exists {
 			p.changeIndex(deleted, p.index.removeRule)

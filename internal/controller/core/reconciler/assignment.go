@@ -12,7 +12,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/schedule"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
@@ -26,19 +25,16 @@ const (
 // applyAssignment starts the epoch, or applies an edit and keeps what is known of the chargers that remain.
 func (r *Reconciler) applyAssignment(now unit.Instant, update *wire.DepotUpdate, wide *policy.WideRules) {
 	assignment, previous := update.Assignment, r.layoutState
-	depot := layout.New(assignment.Depot, assignment.Draining)
-	if assignment.IsDelegated {
-		useConfiguredFallbacks(depot)
-	}
+	depot, active, scheduled := r.getAssignedRules(update)
 	count := len(depot.Chargers)
 	selection := wide.Select(assignment.Depot.Labels, assignment.Depot.TimeZone)
 	r.layoutState = layoutState{
 		labels:          assignment.Depot.Labels,
 		layout:          depot,
-		policy:          policy.New(depot, update.PutRules),
+		policy:          active,
 		readings:        &r.meters.readings,
 		selection:       selection,
-		schedule:        newScheduleState(assignment.Depot.TimeZone, schedule.NewRules(update.ScheduledRules, selection)),
+		schedule:        newScheduleState(assignment.Depot.TimeZone, scheduled.WithWideRules(selection)),
 		chargers:        make([]chargerState, count),
 		demands:         make([]allocator.Demand, count),
 		isFast:          make([]bool, count),

@@ -2,6 +2,7 @@ package reconciler_test
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
@@ -77,4 +79,31 @@ func TestAnEarlyReadingCutsAtOnceAndFreesCurrentOnlyWithAConfirmation(t *testing
 	}
 	f.requireLimits(24)
 	require.Equal(t, confirmedAt, f.owner.GetConfirmedAt())
+}
+
+func TestACutPassesAnUpdateWhoseRulesAreBeingIndexed(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 64, "a", "b")
+	f.setDemand("a", 32)
+	f.setDemand("b", 32)
+	f.usesFleetRules = true
+	f.putCap("utility", 50)
+	f.run(3 * time.Second)
+	newUpdate := func(offset uint64, tier, chargerID string, amps int32) *wire.DepotUpdate {
+		rule := &wire.Rule{Id: tier, Tier: tier, Scope: &wire.Scope{Charger: chargerID}, MaxAmps: &amps}
+		return &wire.DepotUpdate{Revision: f.state.GetRevision() + offset, PutRules: []*wire.Rule{rule}}
+	}
+	large, cut := newUpdate(1, "operator", "a", 10), newUpdate(2, "safety", "b", 7)
+
+	prepared := f.owner.PrepareUpdate(large)
+	var indexing sync.WaitGroup
+	indexing.Go(prepared.IndexRules)
+	f.owner.HandleEarlyUpdate(f.now, cut.BuildEarlyUpdate(), nil)
+	f.run(time.Second)
+	f.requireLimits(32, 7)
+
+	indexing.Wait()
+	f.owner.HandlePreparedUpdate(f.now, prepared, f.wide)
+	f.run(time.Second)
+	f.requireLimits(10, 7)
+	require.EqualValues(t, 50, f.reportDepot().Circuits[0].CapAmps)
 }

@@ -10,7 +10,6 @@ package reconciler
 import (
 	"hash/crc32"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -103,6 +102,8 @@ type Reconciler struct {
 	capWatch                        capWatch
 	site                            siteState
 	early                           earlyState
+	// prepared is set during HandlePreparedUpdate.
+	prepared *PreparedUpdate
 	// depot is the result of getDepot, kept here so that no Step allocates one.
 	depot report.Depot
 	layoutState
@@ -227,19 +228,11 @@ func (r *Reconciler) HandleUpdate(now unit.Instant, update *wire.DepotUpdate, wi
 
 func (r *Reconciler) applyRules(update *wire.DepotUpdate, wide *policy.WideRules) {
 	haveWideCapsChanged := r.applyWideRules(wide)
-	deletedIDs := update.DeletedRuleIds
-	if update.ReplaceRules {
-		deletedIDs = r.policy.ListOwnRuleIDs(func(*wire.Rule) bool { return true })
-	} else if len(update.ScheduledRules) > 0 {
-		deletedIDs = slices.Clip(deletedIDs)
-		for _, rule := range update.ScheduledRules {
-			deletedIDs = append(deletedIDs, rule.Id)
-		}
-	}
+	deletedIDs := listDeletedIDs(r.policy, update)
 	r.updateSchedule(update, deletedIDs)
 	r.capWatch.observeUpdate(update.PutRules, deletedIDs)
 	r.needsAllocation = r.totals.addBudgets(update) || r.totals.keepsVehicles || r.needsAllocation
-	if !r.policy.Apply(update.PutRules, deletedIDs) && !haveWideCapsChanged {
+	if !r.applyActiveRules(update, deletedIDs) && !haveWideCapsChanged {
 		return
 	}
 	r.needsAllocation, r.charging.isOutdated = true, true

@@ -62,11 +62,7 @@ func (s *scheduleState) hasHorizons() bool {
 func (r *Reconciler) updateSchedule(update *wire.DepotUpdate, deletedIDs []string) {
 	s := &r.schedule
 	s.hasNewSafetyRule = s.hasNewSafetyRule || slices.ContainsFunc(update.ScheduledRules, (*wire.Rule).IsSafety)
-	if update.ReplaceRules {
-		s.rules, s.isStale = schedule.NewRules(update.ScheduledRules, r.selection), true
-		return
-	}
-	started, hasChanged := s.rules.Apply(update)
+	started, hasChanged := r.changeScheduledRules(update)
 	s.isStale = s.isStale || hasChanged
 	for _, rule := range started {
 		if rule.IsBudget() {
