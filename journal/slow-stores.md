@@ -29,7 +29,7 @@ A leader hands over after three windows of 0.5 s in which it lost 30 points more
 | The leader is beside two busy loops, and the followers on saturated cores | | No handover, since all lose about 80% |
 
 Those runs had a margin of 20 points and a tenure of 10 s. **That flapped** with 600,000 chargers: two stores whose steal moved between 0 and 25% traded the leadership six times in three minutes, and a second run had five handovers, of which one followed an injected fault.
-Each took 20 to 50 ms, and the one under load in the first run had a worst second of 487 ms. The differences at those handovers were 20 to 29 points, and once 31. So the margins are now 30 and 45, which have not run at that size.
+Each took 20 to 50 ms, and the one under load in the first run had a worst second of 487 ms. The differences at those handovers were 20 to 29 points, and once 31. So the margins are now 30 and 45, which have not run at that size. With them, the leader in the table's second row handed over after 3 s.
 The store with 50% steal read 72 to 86%, and was not chosen while it did. In the second run the leader froze beside it, and the other follower won the next term. A leader whose CPU was halved handed over after 1.7 s.
 
 ## The frozen leader beside a slow follower
