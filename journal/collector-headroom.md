@@ -42,3 +42,9 @@ Single verified runs on 5 cores of a shared Xeon. Its disk was shared too, and s
 
 In the worse run the acknowledgements of writes had a p99 of 40 ms too, which points at the disk. So these runs do not establish the rule's own gain.
 [With the other changes](stage-waits.md#results), the p99 fell in each of three pairs of `peak` on a quiet machine, for a third more memory.
+
+## Growth costs too
+
+The first version raised the headroom at once. With 600,000 chargers, a follower's applier was then about 50% busy in the samples of 2 s in which its RSS stood still, and 92 and 97% in the two in which it grew by 546 MB.
+Snapshots ran in the same seconds, so that does not isolate the cause, but it suggests over 10 µs for the first use of a page on those virtual machines. Beyond 100%, the headroom now grows by 20 MiB a second.
+That limit's gain is not measured, and the runs above did not have it.

@@ -24,6 +24,9 @@ const (
 	// It exceeds the runtime's defaultHeadroomPercent only up to the memory of the machine or container divided by memoryDivisor.
 	defaultHeadroomPercent = 100
 	memoryDivisor          = 16
+	// Beyond that default it grows by maxGrowthBytes in each sample. The first use of a page can take 10 µs in a virtual machine,
+	// and a busy store would otherwise allocate only new pages for several seconds.
+	maxGrowthBytes = 2 << 20
 	// runtimeMinHeapBytes is the least heap to which the runtime applies the percentage.
 	runtimeMinHeapBytes = 4 << 20
 	// allocationWindowCount samples give the allocation rate.
@@ -96,6 +99,8 @@ func PostponeCollection(growthPercent int) {
 
 type headroomTuner struct {
 	memoryBytes uint64
+	// headroomBytes is the result of the latest sample.
+	headroomBytes float64
 	// secondsPerCollection is the CPU time of the latest collection, after which collected was taken.
 	secondsPerCollection float64
 	collected            heapSample
@@ -129,9 +134,10 @@ func (t *headroomTuner) addSample(sample heapSample, scarcity float64) (isChange
 
 	baseBytes := float64(max(sample.liveBytes, runtimeMinHeapBytes))
 	maxBytes := min(max(baseBytes*maxHeadroomPercent/100, smallHeapHeadroomBytes), float64(t.memoryBytes/memoryDivisor))
-	maxPercent := max(100*maxBytes/baseBytes, defaultHeadroomPercent)
-	minPercent := minHeadroomPercent + scarcity*(maxHeadroomPercent-minHeadroomPercent)
-	percent := int(min(max(100*bytesPerSecond*t.secondsPerCollection/collectorCoreFraction/baseBytes, minPercent), maxPercent))
+	maxBytes = max(min(maxBytes, t.headroomBytes+maxGrowthBytes), baseBytes*defaultHeadroomPercent/100)
+	minBytes := baseBytes * (minHeadroomPercent + scarcity*(maxHeadroomPercent-minHeadroomPercent)) / 100
+	t.headroomBytes = min(max(bytesPerSecond*t.secondsPerCollection/collectorCoreFraction, minBytes), maxBytes)
+	percent := int(100 * t.headroomBytes / baseBytes)
 	if isChanged = 4*max(percent-t.percent, t.percent-percent) >= t.percent; isChanged {
 		t.percent = percent
 	}

@@ -19,12 +19,12 @@ func TestHeadroomFollowsTheCollectorsCostWithinTheMemory(t *testing.T) {
 		expectedPercent                int
 	}{
 		{"little garbage", 3 * time.Second, 100, 1, 0.1, 0, minHeadroomPercent},
-		{"a takeover", 2 * heapSampleInterval, 100, 300, 0.1, 0, maxHeadroomPercent},
+		{"much garbage", 12 * time.Second, 100, 300, 0.1, 0, maxHeadroomPercent},
 		{"moderate garbage", 3 * time.Second, 100, 15, 0.1, 0, 150},
 		{"a heap with few pointers", 3 * time.Second, 100, 15, 0.04, 0, 60},
-		{"a scarce CPU", 3 * time.Second, 100, 1, 0.1, 1, maxHeadroomPercent},
+		{"a scarce CPU", 12 * time.Second, 100, 1, 0.1, 1, maxHeadroomPercent},
 		{"a small heap", 3 * time.Second, 5, 50, 0.01, 0, 640},
-		{"a sixteenth of the memory", 3 * time.Second, 500, 50, 1, 1, 200},
+		{"a sixteenth of the memory", 30 * time.Second, 500, 50, 1, 1, 200},
 		{"a heap that needs the memory", 3 * time.Second, 4000, 50, 8, 1, defaultHeadroomPercent},
 	} {
 		countChanges := func(duration time.Duration) (changeCount int) {
@@ -41,6 +41,14 @@ func TestHeadroomFollowsTheCollectorsCostWithinTheMemory(t *testing.T) {
 		countChanges(phase.duration)
 		assert.InEpsilon(t, phase.expectedPercent, tuner.percent, 0.3, phase.name)
 		assert.Zero(t, countChanges(time.Minute), phase.name)
+	}
+}
+
+func TestHeadroomReachesTheDefaultAtOnceAndThenGrowsSlowly(t *testing.T) {
+	tuner := headroomTuner{memoryBytes: 64 << 30, percent: minHeadroomPercent}
+	for range time.Second / heapSampleInterval {
+		tuner.addSample(heapSample{liveBytes: 500 << 20}, 1)
+		assert.Equal(t, defaultHeadroomPercent, tuner.percent)
 	}
 }
 
