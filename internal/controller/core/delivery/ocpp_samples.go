@@ -30,6 +30,9 @@ type ocppSamples struct {
 	amps  int32
 	// unsampledDuration is how long the charger has charged since.
 	unsampledDuration time.Duration
+	// cutFromAmps is the limit before the latest cut that a Status has accepted. The vehicle may follow it until cutSettledClock.
+	cutFromAmps     unit.Amps
+	cutSettledClock int64
 	// raisedClock is that of the latest Status with an increase since, or 0. unraisedAmps is the lowest limit before any of those.
 	raisedClock  int64
 	unraisedAmps unit.Amps
@@ -60,6 +63,9 @@ func (s *ocppSamples) takeSampledLimit(limitAmps unit.Amps) unit.Amps {
 func (o *ocpp) readSample(now unit.Instant, previous *chargerpb.Status) Observation {
 	s, status, reported := &o.samples, o.status, o.status.Ocpp
 	s.recordLimit(previous, status)
+	if status.LimitAmps < previous.GetLimitAmps() {
+		s.cutFromAmps, s.cutSettledClock = unit.Amps(previous.LimitAmps), status.Clock+o.getConfig().Settle.Microseconds()
+	}
 	isNewGrant := previous == nil || status.Epoch != previous.Epoch || status.Sequence != previous.Sequence
 	if isNewGrant && (s.settledClock == 0 || !o.isOwn(status.Epoch) && !o.isOwn(o.accepted.GetEpoch())) {
 		s.settledClock = max(s.settledClock, status.Clock+o.getConfig().Settle.Microseconds())
@@ -88,6 +94,10 @@ func (o *ocpp) readSample(now unit.Instant, previous *chargerpb.Status) Observat
 	// The Status may have been delayed for long, so only the gateway's clock shows that the sample is from after that cut.
 	if observation.Sample.TakenAfter = observation.Sample.SampledAt; s.clock <= s.settledClock {
 		observation.Sample.TakenAfter = min(observation.Sample.SampledAt, s.startedAt)
+	}
+	// After such a delay, the ledger may also have released the limit from before an own cut.
+	if s.clock <= s.cutSettledClock {
+		observation.Sample.FollowedAmps = max(limitAmps, s.cutFromAmps)
 	}
 	// One connector may draw all of the measured current, which is rounded, and gets only its part of the limit.
 	if divisor := unit.Amps(o.encoding.Divisor); divisor > 1 {
