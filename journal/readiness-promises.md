@@ -42,6 +42,18 @@ My guess was that the measurements themselves caused the rest of the third row. 
 
 ## What it costs
 
+| The six nights at each load | Before | After |
+|---|---|---|
+| Short; stranded at 92%, of 1,109 | 4; 1 | 2; 1 |
+| Short; stranded at 110%, of 1,332 | 104; 87 | 109; 87 |
+| Missing energy at 110%, over the optimum's | 1.83 | 1.86 |
+| `cost`: price above the optimum at 45; 70% | 3.26; 4.61% | 3.30; 4.67% |
+| `cost`: stops in a session at 45; 70% | 0.83; 1.20 | 0.96; 1.24 |
+| `peak`: peak above the optimum at 45; 70% | 18.8; 17.0% | 18.8; 17.0% |
+| Stops in a session on the worst night | 1.67 | 1.59 |
+
+The loss at 110% is not traced. It was 107 short before `keepForecasts`. A margin of 2.2% for shedding instead of 3% gave 108 and 1.83, but was not run at the other loads, so it was not taken.
+
 - A fleet that declares no `battery_kwh` and `max_amps` has the first row's stops under an objective: each van charges until its first sample.
 - More vehicles are `unknown`: those that stop at 60 to 90% of their need without a state of charge, and those that were found stopped after a takeover.
 - A van of a declared model that has fewer phases than all measured ones can still be deferred too long.
