@@ -58,7 +58,6 @@ func (r *Reconciler) startLocalPhases() {
 	}
 	p.timed = append(p.timed, slices.DeleteFunc(scheduled, func(rule *wire.Rule) bool { return r.policy.GetRule(rule.Id) != nil })...)
 	r.site.phases = p
-	r.history.Interrupt(wire.CapGap_CAUSE_NO_STORE)
 	r.handleLocalRuleChange()
 }
 
@@ -72,6 +71,8 @@ func (r *Reconciler) switchRulesLocally(now unit.Instant) {
 	if r.site.phases == nil {
 		r.startLocalPhases()
 	}
+	// The history does not judge these starts, and the confirmations of this time may still arrive.
+	r.history.InterruptUntil(now, wire.CapGap_CAUSE_NO_STORE)
 	p := r.site.phases
 	if r.schedule.calendar.Uncertainty = r.getLatestTime().Sub(r.clock.GetPassedTime()); now < p.switchAt {
 		return

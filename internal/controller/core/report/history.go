@@ -49,6 +49,8 @@ type History struct {
 	observedFrom, observedUntil unit.StoreTime
 	gapCause, interruption      wire.CapGap_Cause
 	isHeartbeatDue              bool
+	// interruptedUntil is the latest instant of InterruptUntil, or 0.
+	interruptedUntil unit.Instant
 	// judgedUntil is at most observedUntil. The owner has every change that is dated up to it, and reports no further.
 	judgedUntil unit.StoreTime
 
@@ -82,6 +84,9 @@ func (h *History) ObserveConfirmation(d *Depot, storeTime unit.StoreTime, pendin
 		h.observedFrom, h.observedUntil, h.gapCause, h.interruption = storeTime, storeTime, h.interruption, wire.CapGap_CAUSE_UNSPECIFIED
 		h.unchecked = uncheckedChanges{storeTime: storeTime, since: d.Clock.GetStoreConfirmedAt(), includesAll: true}
 		h.rise.reportedAmps, h.judgedUntil = 0, storeTime
+		if d.Clock.GetStoreConfirmedAt() < h.interruptedUntil {
+			h.Interrupt(h.gapCause)
+		}
 	}
 	heartbeatPeriod := unit.StoreTime(caphistory.HeartbeatPeriod.Microseconds())
 	h.isHeartbeatDue = h.isHeartbeatDue || storeTime/heartbeatPeriod > h.observedUntil/heartbeatPeriod
@@ -96,6 +101,12 @@ func (h *History) ObserveConfirmation(d *Depot, storeTime unit.StoreTime, pendin
 // Interrupt begins a gap, which the next confirmation ends.
 func (h *History) Interrupt(cause wire.CapGap_Cause) {
 	h.interruption = cmp.Or(h.interruption, cause)
+}
+
+// InterruptUntil is Interrupt for a gap that only a confirmation which is requested from now on ends.
+func (h *History) InterruptUntil(now unit.Instant, cause wire.CapGap_Cause) {
+	h.interruptedUntil = now
+	h.Interrupt(cause)
 }
 
 // recordOverflow makes the time of excesses that do not fit into a report a gap.
