@@ -82,6 +82,21 @@ Applying them in slices was not built, since no state between two slices is a sa
 | Across an edit | Not measured | 1.1 s | 1.04 s |
 | In a takeover | 3.5 s | 2.6 s | 0.7 s |
 
+## Cost and faults
+
+One run each at 70 ms and 1% loss, old and new side by side on 3 cores. The new build has other changes too.
+
+| Offered changes/s | Convergence, p99 | Slowest cut | Saved a second |
+|---|---|---|---|
+| 1,500 | 676, then 693 ms | 284, then 323 ms | All |
+| 4,500 | 1,485, then 1,073 ms | 441, then 620 ms | 3,589, then 3,391 |
+
+| `chaos --scale 0.03` with | Result |
+|---|---|
+| `--zone-round-trip 70ms --zone-loss 0.1 --zone-rate 10 --zone-near-round-trip 2ms --meters`, seed 13 | 21 faults, no violation |
+| `--zone-round-trip 20ms --zone-loss 1 --meters`, seed 12 | 30 faults. A rolling restart had changes of 2.6 s. It began about 5 s after a power loss, whose slow changes had not ended, and tests shared the cores |
+| `--scenario zone-loss --zone-round-trip 70ms --zone-loss 0.1`, seed 11 | 1 of 11 losses had changes of 1.13 s, and the others 0.81 to 0.92 s. Cuts took at most 0.42 s. The leader was known after 400 ms, and expired the lost controller 93 ms later |
+
 ## What remains
 
 - An edit sends all rules of its depot again, and readings cannot pass it. Sending only those of new chargers would end that, but changes what the members hash.
