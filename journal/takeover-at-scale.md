@@ -99,3 +99,12 @@ Both have deterministic tests. Neither has been measured at that size.
 
 The CPU for each charger is unchanged. `BenchmarkTakeover` with 54 gateways takes 43 µs on a busy Xeon, fences and renewals included, and its profile is flat: steps 23%, statuses 20%, the collector 12%, building and decoding 10%, attachments 4%.
 A survivor's profile from that run is as flat. Only fewer frames would halve it, as with a grant that also fences.
+
+`outage --duration 30s` on 32 EPYC cores, three alternating runs against 518ea461, with the other roles' changes too. The frozen controller set each figure but one, and no write was refused.
+
+| | Convergence, ms | Safety cut, ms | `vcpu_wait_s` |
+|---|---|---|---|
+| 518ea461 | 413, 380, 445 | 312, 290, 390 | 5, 2, 12 |
+| Now | **542**, 346, 387 | **423**, 276, **493** | 9, 101, 18 |
+
+So the worst of three misses the targets of 450 and 400 ms. The ranges overlap, and the cause of the worse runs is not traced.
