@@ -126,3 +126,8 @@ This is one run of 60 s without faults (seed 620101), verified whole. No cap was
 | The other edge machines | | | 17 to 35% in user code, 24 to 41% in the kernel, 20 to 57% idle, up to 12% steal | |
 
 So connecting computes, and gets less to do. A change waits, so the stages must coordinate differently.
+
+## After the work on waits
+
+The questions for the same 16 machines: what have the [shorter waits](stage-waits.md) gained against b90c7a6e, alternating on the same machines? How long is the worst second of each single fault,
+and when are writes normal after an outage of the stores? Steal, 54 gateways and the takeover of 150,000 chargers exist only there.
