@@ -159,4 +159,6 @@ then; [docs/](../docs) describes it as it is.
 - [Waits that spare CPU does not need](stage-waits.md)
 - [The gateway keeps its own TLS 1.3 record layer](tls-records.md)
 - [Refusing writes that wait in their clients](write-limiter.md)
+- [OCPP on six cores, with a CSMS, and the cost of a frame](ocpp-cpu.md)
+- [Mutations that random schedules catch slowly](slow-mutations.md)
 - [The bug entries, by area](bugs/README.md)

@@ -23,7 +23,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 | [Dashboard](#dashboard) | 9 |
 | [Tests and open faults](#tests-and-open-faults) | 6 |
 | [After v0.4.0](#after-v040) | 3 |
-| [After v0.5.0](#after-v050) | 221 |
+| [After v0.5.0](#after-v050) | 230 |
 
 ## OCPP: billing and the CSMS
 
@@ -503,7 +503,9 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [A limited readiness list omitted `unknown` vehicles](clients-readiness-limit-drops-unknown.md)
 - [A takeover announced a charging vehicle as not plugged in](clients-takeover-repeats-at-risk-event.md)
 - [A closed site's unreachable chargers filled a total for ever](closed-site-fills-total.md)
+- [The dashboard showed old states as live, and three untrue texts](dashboard-shows-old-state-as-live.md)
 - [A default profile of 0 A outlasted a setup that a restore had lost](default-profile-outlasts-lost-setup.md)
+- [A delayed sample from before a cut made an OCPP charger count as overdrawing](delayed-ocpp-sample-passes-for-overdraw.md)
 - [The example configuration of Prometheus had three of six gateways](deploy-prometheus-omits-gateways.md)
 - [A depot's rename let a meter's fields rise without a confirmation](depot-rename-skips-meter-confirmation.md)
 - [An early remote stop reached the charger under the CSMS's transaction id](early-call-keeps-csms-id.md)
@@ -536,6 +538,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [A gateway without the stored passwords called a correct one wrong](gateway-unloaded-passwords-answer-401.md)
 - [At a grid meter, a taper lowered a base load that was above its maximum](grid-meter-taper-above-maximum.md)
 - [An idle site held all of a scheduled total](idle-offline-site-takes-scheduled-total.md)
+- [A sample from before an increase held a vehicle at 9 A instead of 32](late-sample-lowers-vehicle.md)
 - [Over HTTP/1.0, an aborted export passed for complete](leads-aborted-csv-passes-for-complete.md)
 - [A restore skipped a corrupt record database silently](leads-restore-skips-corrupt-records-silently.md)
 - [One flipped bit in a segment's header blocked the restore and the archiver](leads-segment-header-bit-blocks-restore.md)
@@ -549,6 +552,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [SIGTERM during a site's registration left its depot without an owner](limits-site-sigterm-during-registration.md)
 - [A site node that got SIGTERM could leave its depot without an owner](limits-site-sigterm-leaves-delegation-open.md)
 - [A follower without CPU delayed the election](limits-starved-follower-delays-failover.md)
+- [The start of very many rules delayed the safety cuts of their depot](load-start-in-one-depot.md)
 - [Lost packets between zones expired a healthy controller](lost-packets-expire-healthy-controller.md)
 - [A blocked driver charged on if the one remote stop was lost](lost-remote-stop-not-repeated.md)
 - [A low disk blocked the compaction of the history](low-disk-blocks-compaction.md)
@@ -615,6 +619,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [A reported need of 60 Wh replaced a departure's 40 kWh](public-tiny-vehicle-need-replaces-roster.md)
 - [A vehicle that drew nothing kept its neighbour paused](public-vehicle-without-draw-keeps-neighbour-paused.md)
 - [A charger that emptied its queue of samples was disconnected for its rate](queued-samples-exceed-rate-limit.md)
+- [A cap on another charger raised a shortfall, and a second shift was missing](readiness-without-a-script.md)
 - [A reconnect to another gateway duplicated a billing message](reconnect-duplicates-billing.md)
 - [An edit reopened a finished session](record-edit-reopens-finished-session.md)
 - [A stopped vehicle paused its neighbours in an endless cycle](record-full-vehicle-cycles-under-plan.md)
@@ -629,6 +634,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [A copy that is relayed while the outbox is unreachable is not marked](relayed-copy-is-not-marked.md)
 - [Renaming a circuit of an offline site stopped the other depots](rename-at-offline-site-stops-others.md)
 - [A rename skipped confirmations](rename-skips-confirmation.md)
+- [A renamed depot lost its departures, vehicles and tariff](renamed-depot-loses-departures.md)
 - [A gateway that restarted in an outage of the CSMS chose the wrong OCPP version](restart-in-outage-picks-wrong-version.md)
 - [After a restore, a limit moved to other readings beside a lost high one](restore-extends-metered-limit.md)
 - [A restore renewed leases on the word of an outdated witness](restore-relies-on-outdated-witness.md)
@@ -648,6 +654,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [A high voltage became an observed maximum](sites-grid-meter-in-watts-latches-false-maximum.md)
 - [True grid readings were refused after OCPP vehicles had tapered](sites-grid-meter-refuses-true-readings.md)
 - [The store dropped a site's spooled sessions](sites-late-spool-drops-sessions.md)
+- [A site's late confirmations hid a part of an excess](sites-late-start-missing-from-history.md)
 - [A moved charger lost its spooled sessions](sites-moved-charger-loses-spooled-sessions.md)
 - [A charger that left a site's depot stayed at that site](sites-moved-charger-stays-at-site.md)
 - [An offline site priced energy by a tariff that had been replaced](sites-offline-site-prices-by-old-tariff.md)
@@ -664,6 +671,8 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [A slow meter's reading was stale before its bound](sites-slow-meter-stale-before-its-bound.md)
 - [Over a slow uplink no cap read `enforced`, and a site served no OCPP charger](sites-slow-uplink-never-enforced.md)
 - [Status reads blocked the grid readings of a site's depot](sites-status-reads-delay-meter-cut.md)
+- [A slow record follower stopped the transfer of the history](slow-record-follower-stops-history-transfer.md)
+- [One slow successor throttled the writes of the whole fleet](slow-takeover-throttles-fleet.md)
 - [Slow uploads of one depot delayed a safety cut in another by 39 s](slow-uploads-delay-safety-cut.md)
 - [A legal upgrade with two `Connection` lines got status 400](split-connection-header-refused.md)
 - [Stalled uploads of one depot delayed a safety cut in another by 38 s](stalled-uploads-delay-safety-cut.md)
