@@ -79,12 +79,13 @@ func TestControllerThatLosesHalfOfItsCPUIsRelievedInOneStepUntilItHasItAgain(t *
 			f.runFor(3*time.Second, percentPerDepot, halfOfB)
 			counts, entryCount := f.countDepots(), len(f.log.entries)
 			require.Less(t, float64(counts["b"])*percentPerDepot+50, max(75, float64(counts["a"])*percentPerDepot+20))
+			require.GreaterOrEqual(t, counts["b"], 14, "the reduction of the share of b overshoots")
 			require.InDelta(t, counts["a"], counts["c"], 1)
 			f.runFor(5*time.Minute, percentPerDepot, halfOfB)
 			require.Len(t, f.log.entries, entryCount, "no depot moves back and forth")
 
 			f.runFor(time.Minute, percentPerDepot, nil)
-			require.InDelta(t, 40, f.countDepots()["b"], 2)
+			require.InDelta(t, 40, f.countDepots()["b"], 1)
 		})
 	}
 }

@@ -24,6 +24,7 @@ var regressions = map[string]regression{
 	"removal below a renamed circuit":        {sequence{Features{HasSecondPath: true}, (*world).runRemovalBelowRenamedCircuit}, PropertyCaps},
 	"arrival during an unanswered write":     {sequence{Features{HasSecondPath: true}, func(w *world) { w.raceUnansweredWrite(0); w.runUntil(w.now + raceDuration) }}, PropertyCaps},
 	"step back just after a start":           {sequence{Features{HasSecondPath: true}, (*world).runStepBackAfterStart}, PropertyCaps},
+	"prompt takeover after a step back":      {sequence{Features{HasSecondPath: true}, (*world).runPromptTakeoverAfterStepBack}, PropertyCaps},
 	"missed jump that is undone":             {sequence{Features{HasSecondPath: true}, (*world).runCorrectionOfMissedJump}, PropertyCaps},
 	"lost reading of a silent meter":         {sequence{Features{HasMeters: true}, (*world).runLostReadingOfSilentMeter}, PropertyCaps},
 }
@@ -116,6 +117,28 @@ func (w *world) runStepBackAfterStart() {
 	if losesWrites { // A successor then has the sum ceilings from under the cap, beside steps that have passed again.
 		w.store.setClockError(0)
 		w.forceTakeover()
+	}
+	w.saveBindingCap("binding", amps, 0)
+	w.runUntil(end)
+}
+
+// runPromptTakeoverAfterStepBack is runStepBackAfterStart without lost writes, and with any takeover within 100 ms, before the chargers are cut off.
+func (w *world) runPromptTakeoverAfterStepBack() {
+	const notice, stepBack = 10 * time.Second, time.Hour
+	amps, start := w.random.Int32N(6), w.now+notice
+	end := start + 10*time.Second
+	w.saveBindingCap("boundary", amps, notice)
+	w.runUntil(start + w.drawLogDuration(time.Millisecond, time.Second))
+	w.store.setClockError(-stepBack)
+	if w.drawBool(0.5) { // A successor then has the sum ceilings from under the cap, beside steps that have passed again.
+		w.runUntil(w.now + w.drawLogDuration(time.Millisecond, 100*time.Millisecond))
+		w.forceTakeover()
+		w.store.setClockError(0)
+	} else {
+		w.runUntil(w.now + time.Second)
+	}
+	for _, d := range w.devices {
+		d.cutOff(end)
 	}
 	w.saveBindingCap("binding", amps, 0)
 	w.runUntil(end)

@@ -77,6 +77,14 @@ func TestLossThatMovesBetweenMachinesMovesLeadershipOncePerTenure(t *testing.T) 
 	assert.LessOrEqual(t, count, int(duration/(minTenureTimeouts*electionTimeout)))
 }
 
+// A loss of 60% can exceed the margin within a tenure, so it has a higher limit than the 50% of the test above.
+func TestLargeLossThatMovesBetweenMachinesMovesLeadershipAtMostSixTimesAMinute(t *testing.T) {
+	s := newScenario(t, 3)
+	count := s.countElectionsWithLoss(time.Minute, s.selectLoss(60, func(m *machine) bool { return m == s.machines[s.now/(2500*time.Millisecond)%3] }))
+	assert.Positive(t, count)
+	assert.LessOrEqual(t, count, 6)
+}
+
 func TestMemberOfUnknownSpeedIsNoFasterSuccessor(t *testing.T) {
 	s := newScenario(t, 3)
 	assert.Zero(t, s.countElections(10*time.Second, func() {
