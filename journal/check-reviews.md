@@ -4,6 +4,54 @@ A `Check-change:` trailer marks a commit that changes what a test or checker acc
 release cd1c64c, and of those without a trailer that edit a checker or replace lines of a test. Each review was by a model that wrote none of them.
 It judged by the diff whether a limit, wait, workload, seed, expected value or exemption is looser, whether the old check was wrong, and whether the new one is as strict.
 
+## The commits after 518ea461 up to 6f3fe611, and three earlier ones
+
+This is an independent review, run by a model. It read the changes of checks in the eight commits with a trailer, in 62733ad3, 876932fe and 83837695, and in those that `list-check-changes` lists.
+It ran 15 mutations, among them the four of admission and all that 560c3764, f19fd237 and 73bc074f changed. Each is caught, but that of a reported expiry only at seed 3,381.
+It ran no case script, end-to-end test, sweep or race detector, and did not read the tests and the recorded check that 83837695 adds.
+Nobody has reviewed its own commit, "Restore two workloads and two bounds that tests had dropped". Those checks pass, so their loss hid no fault.
+
+### The simulation
+
+| Commit | What it changes | Verdict |
+|---|---|---|
+| 5eec6ec2 | From a step back of the store's clock until the owner's confirmation of it, the ledger's sum may rise to its reserved current at each update. | Accepted. The old check was wrong: seed 843010012 raises the sum in the step of that confirmation. P1 and the check of each grant are unchanged, and the mutation of a grant that undoes a step is caught at seed 29 with and without the exemption. **It is wider than its reason**, since it also applies to updates that set no clock back, and takes the reserved current from the ledger that it checks. In 300 random schedules it raised the bound in 4 steps, and none needed that. |
+| d60cb305 | The oracle asks an owner for no enforcement while a confirmation has overtaken its updates. | Accepted. Only the new schedules with slow sessions reach that state, and `confirmDepots` waits likewise. An early confirmation between that wait and the snapshot is not simulated. 500 of those schedules also pass without the exemption. They do not check P8. |
+| 7b8bd7d9 | The sequence of a step back after a start gets another workload. No trailer. | **Dropped a workload**, the takeover within 100 ms. The new one catches the mutation, which the old one misses in 50 schedules. Both now run, and the old one passes 300. |
+| 7b8bd7d9 | Mutations are built without inlining, and their control run uses the running binary. | Sound. |
+| 560c3764, f19fd237, 73bc074f | Mutations follow changed code, or get directed sequences. One is renamed from S14 to S18. | Sound. Each must still violate P1, P3 or P5. |
+| 83837695 | Exemptions for takeovers from sites. | They left with [that feature](site-takeover.md). |
+| 83837695 | Behind a blocked stop, the offline targets may admit an assumed vehicle last. No trailer. | Accepted as a recorded fault, not as a correction: a real vehicle there can be displaced. It has an expected failure and a row in the known faults. |
+| 83837695 | Two site sequences are replaced, and a mutation of D10 removes two clauses instead of one. | Accepted. Each old sequence passes 100 schedules. No mutation shows that either clause is needed alone. |
+| 83837695 | The energy schedules have earlier faults, a takeover under a lease overload must pass, and no fallback may use that overload. | Stricter. |
+
+### Other tests
+
+| Commit | What it changes | Verdict |
+|---|---|---|
+| 666b0847 | The test of a moving CPU loss has 50% instead of 60%, and allows one handover a minute instead of six. | **Changed a workload.** With 60% it fails its new limit, with 7 handovers in 3 minutes. That workload now runs again under its old limit, and passes. |
+| 666b0847 | A spare follower's lag is bounded by bytes instead of 10 s, and a batch of records waits 1 s instead of 5 s. | Accepted as changes of the design. Both bounds are still asserted, the first with a small value instead of the default of 1 GiB. |
+| 1c5362b8 | The tests of the shares model utilization. | The new model is needed. **Two bounds were weaker**, which the trailer omits: nothing limited how many depots the controller loses, and the tolerance of its return was 2 instead of 1. Both are restored. |
+| c5cc9351 | After an outage of all controllers, an absent one expires after up to 3 s instead of 50 ms. | Accepted as a change of the design. Tests bound that period on both sides, and require the usual timeout after it. |
+| a3ba502b | A case waits for at least 115 A instead of exactly 175 A. | Accepted. The load still exceeds the rating, by 15 A or more instead of 75 A, and the limit is still 1 s. The trailer's 6.5 s without the fix were not measured again. |
+| e0709676, 9a42f4e7 | A van that stopped at 75% of its need is unknown, and a van is measured before it is deferred. | Sound. The old values were the bugs. The new ones are exact, and a van that stopped near its need must still be ready. The deleted expected failure is a test that must pass. |
+| d60cb305 | The tests of deferred updates read the root circuit's cap. | Sound. The values are unchanged. |
+| 62733ad3 | A message on whose id the CSMS keeps failing is delivered instead of rejected. | Sound. The rejection is still required if each id fails. The cost, a copy with another id, has an expected failure and a row in the known faults. |
+| 876932fe | A fixture takes its depot as a parameter. | Loosens nothing. |
+| 83837695 | Below 8 cores, the nodes of the end-to-end tests have no race detector. No trailer. | Weaker on such machines, and unchanged on larger ones. |
+| 83837695 | Two dashboard tests wait for their rule's first report. A case no longer runs with `--control`, and a failure file of `TestRandomHistories` is deleted. | Accepted. The history is empty before that report, the case now runs by default, and rapid rejects that file as no longer valid. |
+| 451a7c95 | A known fault of a grid meter gets a narrower workload. | Stricter. A taper beside a load at the observed maximum must now pass. |
+| 26c47234 | A slow link of the consensus simulation keeps the order of its entries. No trailer. | Accepted. Other links still reorder them. |
+| 6e02868e, 4e30efd6, eeb46450 | Tests of the heap's headroom and of batching follow new tuning. The headroom may take 12 s to reach its maximum. | Accepted. None is a fault test. |
+
+These loosen nothing:
+
+- **Adapt a fixture or add checks:** 0f14ef3a, 9c44e0e0, e45efd9d, d61a4cd3, 68ee962e, 497769af, 119b52e5, d3217dde, 0ff7fe7d, 229d0694, eb85b526, 348aa3b8, a16375ed, 89de28c0, f0cb7dd8 and 126c9f31.
+- **Cancel each other:** 56dc4350 and 77947a9a.
+- **Move cases to the fixed ones:** aca56ac1, cb0f54c3 and 351f15be.
+
+No seed has left `test/simulation/testdata` since 518ea461.
+
 ## The commits after 83837695 up to caee05f2
 
 This review was run by a model. It read each change of a check, and compared each new script with the tester's original.
