@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -30,9 +31,8 @@ type ocppSamples struct {
 	amps  int32
 	// unsampledDuration is how long the charger has charged since.
 	unsampledDuration time.Duration
-	// cutFromAmps is the limit before the latest cut that a Status has accepted. The vehicle may follow it until cutSettledClock.
-	cutFromAmps     unit.Amps
-	cutSettledClock int64
+	// limitsBeforeCuts has the limit before each cut that a Status has accepted, in descending order.
+	limitsBeforeCuts []earlierLimit
 	// raisedClock is that of the latest Status with an increase since, or 0. unraisedAmps is the lowest limit before any of those.
 	raisedClock  int64
 	unraisedAmps unit.Amps
@@ -64,7 +64,8 @@ func (o *ocpp) readSample(now unit.Instant, previous *chargerpb.Status) Observat
 	s, status, reported := &o.samples, o.status, o.status.Ocpp
 	s.recordLimit(previous, status)
 	if status.LimitAmps < previous.GetLimitAmps() {
-		s.cutFromAmps, s.cutSettledClock = unit.Amps(previous.LimitAmps), status.Clock+o.getConfig().Settle.Microseconds()
+		added := earlierLimit{unit.Amps(previous.GetLimitAmps()), status.Clock + o.getConfig().Settle.Microseconds()}
+		s.limitsBeforeCuts = append(slices.DeleteFunc(s.limitsBeforeCuts, func(limit earlierLimit) bool { return limit.amps <= added.amps }), added)
 	}
 	isNewGrant := previous == nil || status.Epoch != previous.Epoch || status.Sequence != previous.Sequence
 	if isNewGrant && (s.settledClock == 0 || !o.isOwn(status.Epoch) && !o.isOwn(o.accepted.GetEpoch())) {
@@ -96,8 +97,8 @@ func (o *ocpp) readSample(now unit.Instant, previous *chargerpb.Status) Observat
 		observation.Sample.TakenAfter = min(observation.Sample.SampledAt, s.startedAt)
 	}
 	// After such a delay, the ledger may also have released the limit from before an own cut.
-	if s.clock <= s.cutSettledClock {
-		observation.Sample.FollowedAmps = max(limitAmps, s.cutFromAmps)
+	if index := slices.IndexFunc(s.limitsBeforeCuts, func(limit earlierLimit) bool { return s.clock <= limit.untilClock }); index >= 0 {
+		observation.Sample.FollowedAmps = max(limitAmps, s.limitsBeforeCuts[index].amps)
 	}
 	// One connector may draw all of the measured current, which is rounded, and gets only its part of the limit.
 	if divisor := unit.Amps(o.encoding.Divisor); divisor > 1 {

@@ -26,3 +26,32 @@ func TestDelayedSampleFromBeforeAnOwnCutIsNoOverdraw(t *testing.T) {
 		require.Equal(t, isOverdrawing, f.getRecord(0).IsOverdrawing, "sample of %d A", sampleAmps)
 	}
 }
+
+// Two cuts are accepted within the settle time, and both of their Status messages are delayed.
+func TestDelayedSampleFromBeforeTwoOwnCutsIsNoOverdraw(t *testing.T) {
+	for sampleAmps, isOverdrawing := range map[int32]bool{40: false, 64: true} {
+		f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a")
+		f.putCap("safety", 40)
+		f.runStations(time.Minute)
+		cutAt := f.readStoreClock()
+		var grants []*chargerpb.Grant
+		for _, amps := range []int32{30, 20} {
+			f.putCap("safety", amps)
+			f.run(200 * time.Millisecond)
+			grants = append(grants, f.getLatestGrant("a"))
+			require.Equal(t, amps, f.getLatestGrant("a").LimitAmps)
+		}
+		f.run(10 * time.Minute)
+		for index, grant := range grants {
+			f.devices["a"].changeStatus = func(status *chargerpb.Status) {
+				status.Clock, status.Sequence, status.LimitAmps = int64(cutAt.Add(time.Duration(index+1)*200*time.Millisecond)), grant.Sequence, grant.LimitAmps
+				if index == 1 {
+					status.Ocpp.MeasuredAmps, status.Ocpp.MeasuredAt = &sampleAmps, int64(cutAt)
+				}
+			}
+			f.runStations(200 * time.Millisecond)
+		}
+		f.run(time.Second)
+		require.Equal(t, isOverdrawing, f.getRecord(0).IsOverdrawing, "sample of %d A", sampleAmps)
+	}
+}
