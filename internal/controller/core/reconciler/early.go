@@ -21,8 +21,9 @@ const earlyConfirmationDelay = 1200 * time.Millisecond
 
 // earlyState outlasts an edit.
 type earlyState struct {
-	// caps has the latest version of each rule that is ahead of the revision, by id.
-	caps map[string]earlyCap
+	// caps has each version of a rule that is ahead of the revision. A later version replaces
+	// none, because the lowest cap of an update also stands for the others of its scope.
+	caps map[earlyCapKey]*wire.Rule
 	// readings are those that no confirmation has covered, and readingsReceivedAt is when the last one came.
 	readings           []meter.Reading
 	readingsReceivedAt unit.Instant
@@ -39,8 +40,8 @@ type earlyState struct {
 	completeTime unit.StoreTime
 }
 
-type earlyCap struct {
-	rule     *wire.Rule
+type earlyCapKey struct {
+	ruleID   string
 	revision unit.Revision
 }
 
@@ -67,14 +68,14 @@ func (r *Reconciler) HandleEarlyWideUpdate(update *wire.WideRuleUpdate) {
 }
 
 func (r *Reconciler) addEarlyCap(rule *wire.Rule, revision uint64) {
-	e := &r.early
-	if unit.Revision(revision) <= max(r.shared.Revision, e.caps[rule.Id].revision) {
+	e, key := &r.early, earlyCapKey{rule.Id, unit.Revision(revision)}
+	if key.revision <= r.shared.Revision || e.caps[key] != nil {
 		return
 	}
 	if e.caps == nil {
-		e.caps = map[string]earlyCap{}
+		e.caps = map[earlyCapKey]*wire.Rule{}
 	}
-	e.caps[rule.Id], e.limitedPolicy = earlyCap{rule, unit.Revision(revision)}, nil
+	e.caps[key], e.limitedPolicy = rule, nil
 	r.shared.IsSafetyRuleLocal = !rule.IsWide()
 }
 
@@ -115,7 +116,7 @@ func (r *Reconciler) updateEarlyLimits() {
 		return
 	}
 	if e.limitedPolicy != r.policy || e.limitedRevision != r.shared.Revision {
-		maps.DeleteFunc(e.caps, func(_ string, early earlyCap) bool { return early.revision <= r.shared.Revision })
+		maps.DeleteFunc(e.caps, func(key earlyCapKey, _ *wire.Rule) bool { return key.revision <= r.shared.Revision })
 		e.limits.Caps, e.limitedPolicy, e.limitedRevision = r.combineEarlyCaps(), r.policy, r.shared.Revision
 	}
 	if e.limits.BaseLoad = nil; len(e.readings) > 0 {
@@ -138,8 +139,8 @@ func (r *Reconciler) combineEarlyCaps() []unit.Amps {
 		return nil
 	}
 	caps := slices.Repeat([]unit.Amps{policy.NoCap}, int(r.layout.GetCounterCount()))
-	for _, early := range r.early.caps {
-		for counter, amps := range r.policy.IterateCaps(early.rule) {
+	for _, rule := range r.early.caps {
+		for counter, amps := range r.policy.IterateCaps(rule) {
 			caps[counter] = min(caps[counter], amps)
 		}
 	}

@@ -107,3 +107,47 @@ func TestACutPassesAnUpdateWhoseRulesAreBeingIndexed(t *testing.T) {
 	f.requireLimits(10, 7)
 	require.EqualValues(t, 50, f.reportDepot().Circuits[0].CapAmps)
 }
+
+// holdRules also drops the owner's writes, whose updates would pass the held one.
+func (f *fixture) holdRules(rules ...*wire.Rule) *wire.SessionUpdate {
+	f.dropsWrites = true
+	batch := &wire.RuleBatch{}
+	for _, rule := range rules {
+		batch.Operations = append(batch.Operations, &wire.RuleOperation{Id: rule.Id, Rule: rule})
+	}
+	return f.holdUpdates(&wire.Write{Change: &wire.Write_Rules{Rules: batch}})
+}
+
+// An early update has only the lowest cap of a scope, which stands for the others of its batch.
+func TestRaisingAnEarlyCapKeepsTheOtherCapsOfItsBatch(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 64, "a")
+	newCap := func(id string, amps int32) *wire.Rule {
+		return &wire.Rule{Id: id, Tier: "safety", Scope: &wire.Scope{Depot: "north"}, MaxAmps: &amps}
+	}
+	updates := []*wire.SessionUpdate{f.holdRules(newCap("lowest", 8), newCap("other", 12)), f.holdRules(newCap("lowest", 30))}
+	f.run(time.Second)
+	require.LessOrEqual(t, f.devices["a"].GetLimit().ActiveAmps, int32(12))
+
+	for _, update := range updates {
+		f.handleSessionUpdate(update)
+	}
+	f.dropsConfirmations, f.dropsWrites = false, false
+	f.run(time.Second)
+	f.requireLimits(12)
+}
+
+func TestNoLeaseIsRenewedPastTheStartOfAWaitingSafetyCap(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 64, "a")
+	update := f.holdRules(&wire.Rule{
+		Id: "cap", Tier: "safety", Scope: &wire.Scope{Depot: "north"}, MaxAmps: new(int32(10)), StartUnixMicros: new(int64(f.readStoreClock().Add(40 * time.Second))),
+	})
+	for range 40 {
+		if update.MayBeOvertaken() {
+			f.owner.HandleEarlyConfirmation(f.now, f.now, f.takeClockReading(), f.state.GetRevision())
+		}
+		f.run(time.Second)
+	}
+	// The link fails at the start, so the early update of that start is lost.
+	f.run(20 * time.Second)
+	expectFault(t, f.devices["a"].GetLimit().ActiveAmps > 10, "the limit exceeds the cap 20 s after its start")
+}
