@@ -24,7 +24,7 @@ This is from the metrics and profiles of one run at 518ea461, for the machines w
 **The limit of 8.4 ms omits a commit.** An increase of over 4 A, or above a cap that is now lifted, first needs [a higher ceiling in the store](ceilings.md). That write overlaps the cuts' round trip, but takes longer,
 so the limit of such a change is 11.8 ms. The controllers made 12,000 of these writes a second, of which at most 4,000 were periodic, for 16,000 changes that moved a target. Each waited for a request that left every 3.9 ms.
 
-Changes do not wait for the applier: it was 48% busy, and 98.9% of the proposals were applied within 16 ms.
+In that run changes did not wait for the applier: it was 48% busy, and 98.9% of the proposals were applied within 16 ms.
 
 ## Method
 
@@ -95,6 +95,21 @@ One pair of each other shape on the five cores, seed 61:
 | `abuse --scale 0.2` | 13.3; 60, then 5.8; 62 | 40, then 34 | 3.22, then 2.98 |
 | `peak --scale 0.75 --server-cpus 3` | 13.4; 75, then 12.0; 45 | 65, then 25 | 2.31, then 2.39 |
 
+Later, 518ea461 was compared with the build that has all changes of this entry, and those of other entries too. Each cell is before, then after. All runs verified.
+
+| Workload, seed | Convergence p50; p99, ms | Safety cut p99, ms | Server cores |
+|---|---|---|---|
+| `--server-cpus 4` for 12 s on a quiet EPYC machine, 7300 | 18.8; 103, then **21.3; 121** | 52, then 56 | 3.44, then 3.60 |
+| 7301 | 16.8; 39, then **17.1; 45** | 22, then 20 | 3.40, then 3.43 |
+| 7302 | 16.1; 39, then **17.3; 43** | 20, then 19 | 3.32, then 3.42 |
+| `--scale 0.75 --server-cpus 3` on the Xeon, 71 | 11.3; 26, then 9.9; 26 | 18, then 13 | 2.25, then 2.34 |
+| 72, with quieter neighbours in the second run | 11.4; 36, then 5.5; 19 | 17, then 12 | 2.27, then 2.13 |
+| `--scale 0.3 --rate 12000 --server-cpus 3` on the Xeon, 71 | 18.7; 50, then 15.8; 43 | 27, then 22 | 2.62, then 2.55 |
+| 72 | 19.3; 68, then 17.8; 51 | 43, then 32 | 2.68, then 2.67 |
+
+**On four EPYC cores the new build is slightly slower in each pair,** with 4 to 13% more CPU in the stores and controllers. The cause is not traced. Their heaps [were still growing](collector-headroom.md#growth-costs-too)
+in runs this short, to 3.7 GiB instead of 2.4, and the lanes and controllers now make more entries. `--rate 50000 --server-cpus 9` was to follow in the same 88 s, and ended in time with neither build.
+
 ## At full size, afterwards
 
 One run of 60 s on 16 other machines had these changes, up to "Index the journal". **It was slower: 65 ms typically, with a p99 of 598.** The run at 518ea461 had 48 ms and 5.5 s. Neither says much about the code.
@@ -122,6 +137,17 @@ Profiles and traces of the two runs showed further costs, which are removed. The
 
 The applier waited another 4% of its time for readers of the state, mostly the members' statuses. That remains.
 
+Two alternating pairs with b90c7a6e followed on the same machines, each with a fault at second 30. The p99s of the whole runs are therefore no figures for a healthy fleet.
+
+| Build | Typical: all; `decide`; `release`, ms | Lowest and highest p99 of a second before the fault, ms | The leader's applier, busy |
+|---|---|---|---|
+| b90c7a6e | 46; 27; 13 | 85 to 2,362 | 55 to 95% |
+| New | 39; 24; 10 | 51 to 381 | 61 to 86% |
+| b90c7a6e | 131; 86; 36 | 100 to 1,543 | 88 to 100% |
+| New | 56; 36; 15 | 73 to 427 | 50 to 98% |
+
+**The targets of 17 and 50 ms are missed.** The best second had 26 and 51. The new runs also refused or failed 25,801 and 5,915 writes, and the old ones none. On these machines changes do wait for the applier, although the leader lost at most 3% to steal in the new runs.
+
 ## `hub` has not become slower
 
 Its plug to limit had been 66 to 100 ms at 935a1abd and 68 to 212 at b90c7a6e. The seed decides that figure. These are p99s of `hub --scale 0.1 --duration 20s`, whose hub has the full size:
@@ -144,6 +170,6 @@ The slowest arrivals agree too, at 91 and 3,047 ms. They [wait for a slow charge
 - **The second commit.** A variant that took each ceiling write as committed at once, which is unsafe, had a median of 11.1 ms instead of 13.9, and a p90 of 15.2 instead of 20.5. Two safe forms were considered and not built.
   The store could raise ceilings when it applies a rule, but it does not know the depot's other caps, and too high a ceiling makes a successor doubt an enforced one.
   Or the leader could show the owner a rule before its commit, but a refused rule would then raise ceilings too.
-- **Slow hosts.** The same applier needed 9.5 µs for a change in one run and 15 in the other, which puts it near saturation whenever a snapshot runs. Snapshots take 1.5 s of every 4, on all members at once,
+- **The applier, on slower hosts.** It needed 9.5 µs for a change on one set of machines and 10 to 20 on the others, so [its partition](store-density.md#what-stands-in-the-way) is now the next step. Snapshots take 1.5 s of every 4, on all members at once,
   and the leader commits nothing until its own disk has it. In one traced second, its log writes then took 8 to 25 ms.
 - **The CPU of a change,** for `--rate 50000 --server-cpus 9`. On the Xeon, at 12,000 changes/s, it is 47 µs in the api, 82 in the three stores, 54 in the controllers and 48 in the gateways. The profiles are flat, as after the earlier passes.
