@@ -113,3 +113,24 @@ No profile was taken in these runs, so a cause that is not a figure above is a g
 - **`abuse`** also loses its time before the first grant, 83 to 91 ms. That fits the store applying each large batch or edit in one step.
 - **300,000 chargers saturate the machine.** A quarter more load than at 240,000 gets only 9% more server CPU, and twice as many threads wait. Gateways and simulators take 15.8 of the 26.1 cores in use.
 - **50,000 changes/s need more than nine of these cores.** The servers use 95% of them, and the backlog grows in the generator. The earlier failure had steal; this one had none, so the host is not the cause.
+
+## `peak` at 6f3fe611, against b90c7a6e
+
+These later runs replace the manual's rows for `peak`. Each is `ampgrant bench --workload peak --duration 30s --seed N --json` on one fresh 32-core AMD EPYC virtual machine, in the order of the table.
+Each run drew its own seed, so the pairs do not share one. All exited with 0, had no violation, failed write or expired lease, and had a utilization above 99.9%. No run was dropped or repeated.
+The last column is the host's own count over the whole run, setup and verification included.
+
+| Seed | Commit | Convergence p50; p99 | Cut p99 | Cores | KiB | Time that the host took away, s |
+|---|---|---|---|---|---|---|
+| 30869 | b90c7a6e | 6.21; 12.67 | 7.92 | 6.39 | 41.1 | 8.5 |
+| 24919 | 6f3fe611 | 5.67; 11.33 | 6.81 | 5.71 | 46.4 | 24.3 |
+| 1428 | b90c7a6e | 5.53; 10.81 | 7.56 | 5.54 | 41.2 | 0.6 |
+| 13353 | 6f3fe611 | 5.50; 10.83 | 6.99 | 5.58 | 46.0 | 0.5 |
+| 14435 | b90c7a6e | 5.45; 10.68 | 6.61 | 5.62 | 41.3 | 0.9 |
+| 8390 | 6f3fe611 | 5.64; 10.87 | 7.56 | 5.75 | 46.6 | 1.2 |
+
+- **Latency** meets the targets of 12 and 8 ms in all three runs. These runs show no gain over b90c7a6e, whose two runs on a quiet host meet them too.
+- **CPU** meets its target, no more than b90c7a6e, by the worst of three, but only because of that release's first run. In the two quiet pairs, 6f3fe611 used 0.6 and 2.4% more.
+- **Memory** for each charger rose by 5 KiB, or 12%, in every pair. It has no target any more, and these runs did not trace the cause.
+
+Not run at 6f3fe611: `--protocol ocpp1.6 --server-cpus 6` and the other rows of the manual's table.
