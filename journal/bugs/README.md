@@ -23,7 +23,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 | [Dashboard](#dashboard) | 9 |
 | [Tests and open faults](#tests-and-open-faults) | 6 |
 | [After v0.4.0](#after-v040) | 3 |
-| [After v0.5.0](#after-v050) | 230 |
+| [After v0.5.0](#after-v050) | 232 |
 
 ## OCPP: billing and the CSMS
 
@@ -544,6 +544,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [One flipped bit in a segment's header blocked the restore and the archiver](leads-segment-header-bit-blocks-restore.md)
 - [An owner's restart in an outage forgot that a planned charger had connected](leads-site-restart-forgets-planned-charger.md)
 - [An OCPP session lost energy if its final register was not last in the list](leads-unordered-samples-lose-energy.md)
+- [A lease was renewed past the start of a scheduled cap that waited behind a large update](lease-renewed-past-waiting-scheduled-cap.md)
 - [A catch-up on a slow link never ended](limits-catch-up-congests-link-and-deposes-leader.md)
 - [A follower fell behind unnoticed, so the leader's death stopped all writes](limits-lagging-follower-turns-leader-loss-into-outage.md)
 - [With slow disks, a batch delayed the safety writes of all depots](limits-link-gate-ignores-held-fragments.md)
@@ -619,6 +620,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [A reported need of 60 Wh replaced a departure's 40 kWh](public-tiny-vehicle-need-replaces-roster.md)
 - [A vehicle that drew nothing kept its neighbour paused](public-vehicle-without-draw-keeps-neighbour-paused.md)
 - [A charger that emptied its queue of samples was disconnected for its rate](queued-samples-exceed-rate-limit.md)
+- [Raising an early cap dropped the other safety caps of its batch](raised-early-cap-drops-other-caps.md)
 - [A cap on another charger raised a shortfall, and a second shift was missing](readiness-without-a-script.md)
 - [A reconnect to another gateway duplicated a billing message](reconnect-duplicates-billing.md)
 - [An edit reopened a finished session](record-edit-reopens-finished-session.md)

@@ -48,8 +48,12 @@ func (r *Rule) getCapFields() [4]*int32 {
 	return [...]*int32{r.MaxAmps, r.MaxPercent, r.MaxWatts, r.ChargerMaxAmps}
 }
 
+func (r *Rule) isCap() bool {
+	return r.getCapFields() != [4]*int32{}
+}
+
 func (r *Rule) isSafetyCap() bool {
-	return r.IsSafety() && r.getCapFields() != [4]*int32{}
+	return r.IsSafety() && r.isCap()
 }
 
 func (r *Rule) copyCaps() *Rule {
@@ -108,19 +112,23 @@ func decodeSafetyPuts(encoded []byte) (decoded []*Rule) {
 }
 
 // MayBeOvertaken reports whether the update is routine, so that later readings, committed writes and confirmations may precede it (S21).
-// To its owner it then looks like a write that is slow to commit. That excludes an edit, a start or end by the store's clock, and a total.
+// To its owner it then looks like a write that is slow to commit. That excludes an edit, a start or end by the store's clock, a total, and
+// a scheduled cap, since no lease may be renewed past its start without a step.
 func (u *DepotUpdate) MayBeOvertaken() bool {
 	if u.DeferredNumber != 0 {
 		return u.IsRoutine
 	}
 	return !u.Revoked && u.Assignment == nil && !u.ReplaceRules && u.Clock == nil && len(u.EncodedRules) == 0 &&
-		!concernsTotal(u.PutRules, u.DeletedRuleIds) && !concernsTotal(u.ScheduledRules, nil)
+		!concernsTotal(u.PutRules, u.DeletedRuleIds) && !concernsTotal(u.ScheduledRules, nil) &&
+		!slices.ContainsFunc(u.ScheduledRules, (*Rule).isCap)
 }
 
 // MayBeOvertaken is as for a DepotUpdate. A rule that starts or pauses is put again with its earlier version.
 func (u *WideRuleUpdate) MayBeOvertaken() bool {
 	isPutAgain := func(rule *Rule) bool { return rule.Version != u.Revision }
-	return !u.ReplaceRules && !slices.ContainsFunc(u.PutRules, isPutAgain) && !concernsTotal(u.PutRules, u.DeletedRuleIds)
+	isScheduledCap := func(rule *Rule) bool { return rule.isCap() && (rule.StartUnixMicros != nil || rule.Daily != nil) }
+	return !u.ReplaceRules && !slices.ContainsFunc(u.PutRules, isPutAgain) && !slices.ContainsFunc(u.PutRules, isScheduledCap) &&
+		!concernsTotal(u.PutRules, u.DeletedRuleIds)
 }
 
 // MayBeOvertaken reports whether all parts of the update may be.

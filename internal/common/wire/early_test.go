@@ -47,3 +47,12 @@ func TestOnlySavedRulesAndPlanningItemsMayBeOvertaken(t *testing.T) {
 		require.False(t, update.MayBeOvertaken(), name)
 	}
 }
+
+func TestNoScheduledCapMayBeOvertaken(t *testing.T) {
+	scheduled := []*Rule{{Id: "cap", Tier: "utility", MaxAmps: new(int32(10)), StartUnixMicros: new(int64(1))}}
+	require.False(t, (&DepotUpdate{ScheduledRules: scheduled}).MayBeOvertaken())
+	require.False(t, (&WideRuleUpdate{PutRules: scheduled}).MayBeOvertaken())
+	scheduled[0].MaxAmps = nil
+	require.True(t, (&DepotUpdate{ScheduledRules: scheduled}).MayBeOvertaken())
+	require.True(t, (&WideRuleUpdate{PutRules: scheduled}).MayBeOvertaken())
+}

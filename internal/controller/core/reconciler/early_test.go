@@ -149,5 +149,5 @@ func TestNoLeaseIsRenewedPastTheStartOfAWaitingSafetyCap(t *testing.T) {
 	}
 	// The link fails at the start, so the early update of that start is lost.
 	f.run(20 * time.Second)
-	expectFault(t, f.devices["a"].GetLimit().ActiveAmps > 10, "the limit exceeds the cap 20 s after its start")
+	require.LessOrEqual(t, f.devices["a"].GetLimit().ActiveAmps, int32(10))
 }

@@ -1,0 +1,12 @@
+# A lease was renewed past the start of a scheduled cap that waited behind a large update
+
+**Found by** the independent test of the [early updates](../early-updates.md), run by a model. They had introduced it, and no release has it.
+
+**How it showed.** In a unit test, a cap of 10 A was saved 40 s ahead, behind a large update. The link failed at its start, and the charger kept 32 A for 28 s.
+
+**Cause.** An update with a scheduled cap counted as routine, so confirmations overtook it. The owner renewed leases without a step for a start that it had not heard of.
+
+**Fix.** No confirmation overtakes a scheduled cap of any tier or scope. The cost is that of v0.5.0: behind a batch with such a cap, leases and readings can run out on a slow link.
+Sending the earliest start ahead, and stopping the confirmations only one lease before it, would avoid that. It is not built.
+
+**Tests.** `TestNoLeaseIsRenewedPastTheStartOfAWaitingSafetyCap` and `TestNoScheduledCapMayBeOvertaken`.
