@@ -49,3 +49,11 @@ A first version of the index had keys of 20 bytes and values of 8, and hashed ea
 | Serve the oldest waiting handshake while the queue is short | It would save the timeouts here, where simulators limit their handshakes in flight. Real chargers have no such limit, and a client would again wait for [an earlier flood](reconnect-storm.md) from its address |
 | Encode the simulators' certificates by hand, and check each gateway's chain once for a simulator | At most 20% of the simulators' CPU, and nothing of the servers'. The simulator would no longer run the checks of real firmware |
 | Only the charger ids that a gateway needs | It must know at once whether a new charger is in a depot, and in which. A lookup at a controller would add a round trip to each connection, and fail during a takeover |
+
+## What stands in the way
+
+**The target of 15 s is missed.** On 16 machines the last charger now connects after [27 to 44 s](time-accounting.md#where-the-time-goes-now), and half of the machines are done after 22 to 30 s.
+In two alternating pairs, 3fc55fd5 took 37 and 33 s, and b90c7a6e 39 and 36 s, which is within the spread of either.
+
+15 s on 8 cores are 120 core-seconds. The fastest machine of one run needed 142, and the slowest 252. The gateways' part was 54 to 99 core-seconds, which 8 cores of their own would compute in 7 to 12 s; that was not run.
+On 4 Xeon cores a gateway needed 0.72 ms for a charger, 54% of it in `crypto/tls`, and a simulator 1.0 ms.

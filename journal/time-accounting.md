@@ -98,7 +98,7 @@ The second and third run were verified whole: no cap was exceeded, no acknowledg
 so 3.2 million writes were not compared. That machine's chargers ran on without controllers. 569 leases expired, and the verifier counted 577 violations of P5 and 169 of P8. The 20 that it lists are all from 18 s after the end of the load,
 with fallbacks up to 2 s late. Its simulators were probably starved by their own reconnects. The others' times are not known, since the history was not kept.
 
-## What stands in the way
+### What stood in the way then
 
 The typical change takes six to eight times its limit, and the servers use three times their limit of CPU.
 
@@ -131,3 +131,50 @@ So connecting computes, and gets less to do. A change waits, so the stages must 
 
 The questions for the same 16 machines: what have the [shorter waits](stage-waits.md) gained against b90c7a6e, alternating on the same machines? How long is the worst second of each single fault,
 and when are writes normal after an outage of the stores? Steal, 54 gateways and the takeover of 150,000 chargers exist only there.
+
+All runs below were verified whole, and none exceeded a cap or lost an acknowledged write. Leases expired only in the outages. Each table has its own set of machines, so only rows of one table compare.
+**No run counts as a benchmark:** each new one refused operator writes, and each old one violated P4.
+
+### Alternating with b90c7a6e
+
+Seed 620301, 45 s, with one controller frozen from second 30 to 35. These are two pairs, not three.
+
+| Build, in run order | Connecting: half; 90%; last | Outside the fault: median; p99 | Typical: decide; release; deliver | Worst second of the freeze | Refused writes | Cores | Most steal |
+|---|---|---|---|---|---|---|---|
+| 3fc55fd5 | 34; 37; 37 s | 35; 253 ms | 24; 10; 4 ms | 1.5 s | 25,801 | 37 | 20% |
+| b90c7a6e | 33; 35; 39 s | 45; 1,981 ms | 27; 13; 6 ms | 2.1 s | 0 | 36 | 26% |
+| 3fc55fd5 | 30; 31; 33 s | 52; 314 ms | 36; 15; 4 ms | 1.1 s | 5,915 | 37 | 6% |
+| b90c7a6e | 32; 35; 36 s | 128; 1,496 ms | 86; 36; 5 ms | 1.0 s | 0 | 35 | 11% |
+
+Part of the lower p99 is that [late writes are now refused](write-limiter.md), 0.3 to 1.1% of all. Two runs of one build differ about as much as the builds do.
+
+### On contended machines
+
+Seed 620201, with a round trip of 3 ms and up to 50% steal. Without faults, 804ccc47 had a median of 65 ms and a p99 of 598 ms, and refused 33,672 writes.
+Its run with faults violated P4, and showed two regressions that no small run had. A frozen controller gave a median of 4.3 s, since the slowest survivor got 90,000 chargers and its lag throttled all operators.
+And [the record leader held entries for its lagging followers](failover-backlog.md#what-600000-chargers-showed), which stopped routine writes for 8 s, and probably dropped audit entries.
+b90c7a6e then had 1.4 s for the frozen controller, with less steal, and up to 10 s after a frozen and a slow leader.
+
+### Where the time goes now
+
+Two runs of 6f3fe611 (seed 620401): 105 s with five single faults, and 85 s with the outage. A third, of 200 s, has no figures but its cold start, since the verifier ran out of its 32 GiB.
+
+| Phase | Limit | Half; 90%; last. For changes: typical; slowest 1% | Where the time went | Why the last were last |
+|---|---|---|---|---|
+| Connecting, three runs | 6.2 s | 25; 35; 39 s. 30; 34; 44 s. 22; 25; 27 s | The fastest machine of the first: simulators 88 and gateways 54 core-seconds | In the first, the last machine needed 1.8 times the CPU of the fastest |
+| A change outside faults, two runs | 8.4 ms; 12 cores | 32; 483 ms. 26; 306 ms. 30 cores, 60 KiB a charger | Typical, in the first: send 0.6, decide 19, release 8, deliver 3 ms | Steal. The best ten seconds had medians of 16 to 19 ms and a p99 of 39 to 62 ms. Seconds 19 to 24 had up to 1.5 s, and 21,931 writes were refused then; we did not trace which machine was behind |
+| A safety cut, over the first run | 6.4 ms | 19; 235 ms | | |
+| The machines, in its first 32 s | | | Stores: 16 to 22% in user code, 13 to 21% in the kernel, 46 to 63% idle. Edge: 19 to 24%, 27 to 33%, 23 to 43% | Two controllers had 28 and 38% steal, and so only 26,000 and 49,000 chargers. Edge machines had 4 to 28% |
+| A controller frozen for 5 s | 0.3 s | 341 ms, and **1.2 s** four seconds after its return | It was one of the slow two, so this takeover was a third of the usual size | Not traced |
+| The leader; a gateway frozen for 5 s | 0.3 s | 468; 533 ms | | |
+| A controller; the leader at half of its CPU for 15 s | 0.3 s | 332; 647 ms | The leader handed over within 3 s. The controller was the other slow one | |
+| The stores cut off for 40 s | | From the heal, the median was normal after 4 s, and **the p99 under 1 s after 9 s** | No controller timed out, the balancing moved under 5% of the chargers in the next 4 s, and no sample had the history's queue above 90% | Probably the backlog of the generator whose machine had 42% steal |
+
+Leadership of the control state changed for lost CPU six times from the start of the first run's servers to its end, once for the injected fault.
+
+### What stands in the way now
+
+- **Steal sets the tail.** Work leaves a slow controller and a slow leader. Nothing moves chargers or writers from a slow edge machine, and this layout ties them to it.
+- **The applier.** It was 50 to 98% busy on the slower machines, so [changes do wait for it](stage-waits.md) there. A partition is the next step.
+- **A second commit.** An estimated half of the changes raise a ceiling, and their limit is 11.8 ms.
+- **The cold start computes,** and [the simulators take 60% of it](cold-start.md#what-stands-in-the-way).
