@@ -100,8 +100,10 @@ type EnergyReport struct {
 	Prices []*EnergyPrice `protobuf:"bytes,9,rep,name=prices,proto3" json:"prices,omitempty"`
 	// Set by the store: what a site node has reported of chargers that are now in other depots.
 	MovedConnectors []*ConnectorReadings `protobuf:"bytes,10,rep,name=moved_connectors,json=movedConnectors,proto3" json:"moved_connectors,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Now and then, a site node lists its chargers. The store removes those that are not in its depot.
+	ChargerIds    []string `protobuf:"bytes,11,rep,name=charger_ids,json=chargerIds,proto3" json:"charger_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EnergyReport) Reset() {
@@ -200,6 +202,13 @@ func (x *EnergyReport) GetPrices() []*EnergyPrice {
 func (x *EnergyReport) GetMovedConnectors() []*ConnectorReadings {
 	if x != nil {
 		return x.MovedConnectors
+	}
+	return nil
+}
+
+func (x *EnergyReport) GetChargerIds() []string {
+	if x != nil {
+		return x.ChargerIds
 	}
 	return nil
 }
@@ -481,8 +490,11 @@ type SessionReading struct {
 	StartRegisterWh *int64 `protobuf:"varint,7,opt,name=start_register_wh,json=startRegisterWh,proto3,oneof" json:"start_register_wh,omitempty"`
 	// With has_ended: the charger has not reported that end. It is never stored here.
 	LacksFinalReading bool `protobuf:"varint,8,opt,name=lacks_final_reading,json=lacksFinalReading,proto3" json:"lacks_final_reading,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set if the charger may have had sessions from this time on that no reading shows. 0 stands for the time of the
+	// connector's latest reading in the store.
+	UnobservedSince *int64 `protobuf:"varint,9,opt,name=unobserved_since,json=unobservedSince,proto3,oneof" json:"unobserved_since,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SessionReading) Reset() {
@@ -569,6 +581,13 @@ func (x *SessionReading) GetLacksFinalReading() bool {
 		return x.LacksFinalReading
 	}
 	return false
+}
+
+func (x *SessionReading) GetUnobservedSince() int64 {
+	if x != nil && x.UnobservedSince != nil {
+		return *x.UnobservedSince
+	}
+	return 0
 }
 
 // IdleReading is the register of a connector without a session.
@@ -731,7 +750,9 @@ type ChargingSession struct {
 	// Only in an EnergyPage.
 	TimeZone string `protobuf:"bytes,11,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
 	// Never in an EnergyPage. 0 if the session has none, or was last written before version 6.
-	SessionId     uint64 `protobuf:"fixed64,12,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	SessionId uint64 `protobuf:"fixed64,12,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	// Sessions before this one may be missing, or be merged with it.
+	HasGap        bool `protobuf:"varint,13,opt,name=has_gap,json=hasGap,proto3" json:"has_gap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -850,6 +871,13 @@ func (x *ChargingSession) GetSessionId() uint64 {
 	return 0
 }
 
+func (x *ChargingSession) GetHasGap() bool {
+	if x != nil {
+		return x.HasGap
+	}
+	return false
+}
+
 // EnergyInterval is a quarter of an hour. It is stored without start.
 type EnergyInterval struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -857,8 +885,10 @@ type EnergyInterval struct {
 	Amount              *EnergyAmount          `protobuf:"bytes,2,opt,name=amount,proto3" json:"amount,omitempty"`
 	BaseLoadWattSeconds int64                  `protobuf:"varint,3,opt,name=base_load_watt_seconds,json=baseLoadWattSeconds,proto3" json:"base_load_watt_seconds,omitempty"`
 	BaseLoadSeconds     uint32                 `protobuf:"varint,4,opt,name=base_load_seconds,json=baseLoadSeconds,proto3" json:"base_load_seconds,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// A charger may have drawn energy that it has not reported.
+	HasGap        bool `protobuf:"varint,5,opt,name=has_gap,json=hasGap,proto3" json:"has_gap,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EnergyInterval) Reset() {
@@ -917,6 +947,13 @@ func (x *EnergyInterval) GetBaseLoadSeconds() uint32 {
 		return x.BaseLoadSeconds
 	}
 	return 0
+}
+
+func (x *EnergyInterval) GetHasGap() bool {
+	if x != nil {
+		return x.HasGap
+	}
+	return false
 }
 
 // ConnectorAccount is what the record store has counted of a connector's latest sessions.
@@ -1833,7 +1870,7 @@ var File_ampgrant_wire_v1_energy_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_energy_proto_rawDesc = "" +
 	"\n" +
-	"\x1dampgrant/wire/v1/energy.proto\x12\x10ampgrant.wire.v1\"\xd8\x03\n" +
+	"\x1dampgrant/wire/v1/energy.proto\x12\x10ampgrant.wire.v1\"\xf9\x03\n" +
 	"\fEnergyReport\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -1849,7 +1886,9 @@ const file_ampgrant_wire_v1_energy_proto_rawDesc = "" +
 	"\bcurrency\x18\b \x01(\tR\bcurrency\x125\n" +
 	"\x06prices\x18\t \x03(\v2\x1d.ampgrant.wire.v1.EnergyPriceR\x06prices\x12N\n" +
 	"\x10moved_connectors\x18\n" +
-	" \x03(\v2#.ampgrant.wire.v1.ConnectorReadingsR\x0fmovedConnectors\"\xaa\x01\n" +
+	" \x03(\v2#.ampgrant.wire.v1.ConnectorReadingsR\x0fmovedConnectors\x12\x1f\n" +
+	"\vcharger_ids\x18\v \x03(\tR\n" +
+	"chargerIds\"\xaa\x01\n" +
 	"\fDepotContext\x12\x1b\n" +
 	"\ttime_zone\x18\x01 \x01(\tR\btimeZone\x12B\n" +
 	"\x06labels\x18\x02 \x03(\v2*.ampgrant.wire.v1.DepotContext.LabelsEntryR\x06labels\x1a9\n" +
@@ -1871,7 +1910,7 @@ const file_ampgrant_wire_v1_energy_proto_rawDesc = "" +
 	"\fconnector_id\x18\x02 \x01(\rR\vconnectorId\x12\x1b\n" +
 	"\tmax_watts\x18\x03 \x01(\rR\bmaxWatts\x12<\n" +
 	"\breadings\x18\x04 \x03(\v2 .ampgrant.wire.v1.SessionReadingR\breadings\x12B\n" +
-	"\ridle_readings\x18\x05 \x03(\v2\x1d.ampgrant.wire.v1.IdleReadingR\fidleReadings\"\xb6\x02\n" +
+	"\ridle_readings\x18\x05 \x03(\v2\x1d.ampgrant.wire.v1.IdleReadingR\fidleReadings\"\xfb\x02\n" +
 	"\x0eSessionReading\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x14\n" +
@@ -1883,8 +1922,10 @@ const file_ampgrant_wire_v1_energy_proto_rawDesc = "" +
 	"\n" +
 	"vehicle_id\x18\x06 \x01(\tR\tvehicleId\x12/\n" +
 	"\x11start_register_wh\x18\a \x01(\x03H\x00R\x0fstartRegisterWh\x88\x01\x01\x12.\n" +
-	"\x13lacks_final_reading\x18\b \x01(\bR\x11lacksFinalReadingB\x14\n" +
-	"\x12_start_register_wh\"w\n" +
+	"\x13lacks_final_reading\x18\b \x01(\bR\x11lacksFinalReading\x12.\n" +
+	"\x10unobserved_since\x18\t \x01(\x03H\x01R\x0funobservedSince\x88\x01\x01B\x14\n" +
+	"\x12_start_register_whB\x13\n" +
+	"\x11_unobserved_since\"w\n" +
 	"\vIdleReading\x12&\n" +
 	"\x0flast_session_id\x18\x01 \x01(\x06R\rlastSessionId\x12\x1f\n" +
 	"\vunix_micros\x18\x02 \x01(\x03R\n" +
@@ -1896,7 +1937,7 @@ const file_ampgrant_wire_v1_energy_proto_rawDesc = "" +
 	"\festimated_wh\x18\x02 \x01(\x03R\vestimatedWh\x12\x1b\n" +
 	"\tpriced_wh\x18\x03 \x01(\x03R\bpricedWh\x12\x12\n" +
 	"\x04cost\x18\x04 \x01(\x01R\x04cost\x12\x1a\n" +
-	"\bcurrency\x18\x05 \x01(\tR\bcurrency\"\xa6\x03\n" +
+	"\bcurrency\x18\x05 \x01(\tR\bcurrency\"\xbf\x03\n" +
 	"\x0fChargingSession\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x1d\n" +
@@ -1913,12 +1954,14 @@ const file_ampgrant_wire_v1_energy_proto_rawDesc = "" +
 	" \x01(\v2\x1e.ampgrant.wire.v1.EnergyAmountR\x06amount\x12\x1b\n" +
 	"\ttime_zone\x18\v \x01(\tR\btimeZone\x12\x1d\n" +
 	"\n" +
-	"session_id\x18\f \x01(\x06R\tsessionId\"\xbf\x01\n" +
+	"session_id\x18\f \x01(\x06R\tsessionId\x12\x17\n" +
+	"\ahas_gap\x18\r \x01(\bR\x06hasGap\"\xd8\x01\n" +
 	"\x0eEnergyInterval\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x126\n" +
 	"\x06amount\x18\x02 \x01(\v2\x1e.ampgrant.wire.v1.EnergyAmountR\x06amount\x123\n" +
 	"\x16base_load_watt_seconds\x18\x03 \x01(\x03R\x13baseLoadWattSeconds\x12*\n" +
-	"\x11base_load_seconds\x18\x04 \x01(\rR\x0fbaseLoadSeconds\"\x98\x02\n" +
+	"\x11base_load_seconds\x18\x04 \x01(\rR\x0fbaseLoadSeconds\x12\x17\n" +
+	"\ahas_gap\x18\x05 \x01(\bR\x06hasGap\"\x98\x02\n" +
 	"\x10ConnectorAccount\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\rreport_number\x18\x04 \x01(\x04R\freportNumber\x12#\n" +

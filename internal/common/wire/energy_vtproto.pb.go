@@ -60,6 +60,11 @@ func (m *EnergyReport) CloneVT() *EnergyReport {
 		}
 		r.MovedConnectors = tmpContainer
 	}
+	if rhs := m.ChargerIds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ChargerIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -183,6 +188,10 @@ func (m *SessionReading) CloneVT() *SessionReading {
 		tmpVal := *rhs
 		r.StartRegisterWh = &tmpVal
 	}
+	if rhs := m.UnobservedSince; rhs != nil {
+		tmpVal := *rhs
+		r.UnobservedSince = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -251,6 +260,7 @@ func (m *ChargingSession) CloneVT() *ChargingSession {
 	r.Amount = m.Amount.CloneVT()
 	r.TimeZone = m.TimeZone
 	r.SessionId = m.SessionId
+	r.HasGap = m.HasGap
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -271,6 +281,7 @@ func (m *EnergyInterval) CloneVT() *EnergyInterval {
 	r.Amount = m.Amount.CloneVT()
 	r.BaseLoadWattSeconds = m.BaseLoadWattSeconds
 	r.BaseLoadSeconds = m.BaseLoadSeconds
+	r.HasGap = m.HasGap
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -699,6 +710,15 @@ func (this *EnergyReport) EqualVT(that *EnergyReport) bool {
 			}
 		}
 	}
+	if len(this.ChargerIds) != len(that.ChargerIds) {
+		return false
+	}
+	for i, vx := range this.ChargerIds {
+		vy := that.ChargerIds[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -882,6 +902,9 @@ func (this *SessionReading) EqualVT(that *SessionReading) bool {
 	if this.LacksFinalReading != that.LacksFinalReading {
 		return false
 	}
+	if p, q := this.UnobservedSince, that.UnobservedSince; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -990,6 +1013,9 @@ func (this *ChargingSession) EqualVT(that *ChargingSession) bool {
 	if this.SessionId != that.SessionId {
 		return false
 	}
+	if this.HasGap != that.HasGap {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1016,6 +1042,9 @@ func (this *EnergyInterval) EqualVT(that *EnergyInterval) bool {
 		return false
 	}
 	if this.BaseLoadSeconds != that.BaseLoadSeconds {
+		return false
+	}
+	if this.HasGap != that.HasGap {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1555,6 +1584,15 @@ func (m *EnergyReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ChargerIds) > 0 {
+		for iNdEx := len(m.ChargerIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ChargerIds[iNdEx])
+			copy(dAtA[i:], m.ChargerIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ChargerIds[iNdEx])))
+			i--
+			dAtA[i] = 0x5a
+		}
+	}
 	if len(m.MovedConnectors) > 0 {
 		for iNdEx := len(m.MovedConnectors) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.MovedConnectors[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1912,6 +1950,11 @@ func (m *SessionReading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnobservedSince != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.UnobservedSince))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.LacksFinalReading {
 		i--
 		if m.LacksFinalReading {
@@ -2108,6 +2151,16 @@ func (m *ChargingSession) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasGap {
+		i--
+		if m.HasGap {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.SessionId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SessionId))
@@ -2224,6 +2277,16 @@ func (m *EnergyInterval) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasGap {
+		i--
+		if m.HasGap {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.BaseLoadSeconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseLoadSeconds))
@@ -3167,6 +3230,12 @@ func (m *EnergyReport) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.ChargerIds) > 0 {
+		for _, s := range m.ChargerIds {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3298,6 +3367,9 @@ func (m *SessionReading) SizeVT() (n int) {
 	if m.LacksFinalReading {
 		n += 2
 	}
+	if m.UnobservedSince != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.UnobservedSince))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3394,6 +3466,9 @@ func (m *ChargingSession) SizeVT() (n int) {
 	if m.SessionId != 0 {
 		n += 9
 	}
+	if m.HasGap {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3416,6 +3491,9 @@ func (m *EnergyInterval) SizeVT() (n int) {
 	}
 	if m.BaseLoadSeconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BaseLoadSeconds))
+	}
+	if m.HasGap {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4086,6 +4164,38 @@ func (m *EnergyReport) UnmarshalVT(dAtA []byte) error {
 			if err := m.MovedConnectors[len(m.MovedConnectors)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChargerIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChargerIds = append(m.ChargerIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -4936,6 +5046,26 @@ func (m *SessionReading) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksFinalReading = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnobservedSince", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UnobservedSince = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5527,6 +5657,26 @@ func (m *ChargingSession) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SessionId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasGap", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasGap = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5671,6 +5821,26 @@ func (m *EnergyInterval) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasGap", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasGap = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

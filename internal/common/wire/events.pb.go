@@ -122,17 +122,20 @@ type DepotEvent struct {
 	CompletesKind bool `protobuf:"varint,14,opt,name=completes_kind,json=completesKind,proto3" json:"completes_kind,omitempty"`
 	// In a site's report only. The store sets it if the charger is now in another depot.
 	HasMoved bool `protobuf:"varint,24,opt,name=has_moved,json=hasMoved,proto3" json:"has_moved,omitempty"`
+	// In a report, it is the state that the same owner has reported before, if any.
+	PreviousState string `protobuf:"bytes,18,opt,name=previous_state,json=previousState,proto3" json:"previous_state,omitempty"`
 	// The store sets the rest.
-	Number        uint64            `protobuf:"varint,15,opt,name=number,proto3" json:"number,omitempty"`
-	DepotId       string            `protobuf:"bytes,16,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
-	Labels        map[string]string `protobuf:"bytes,17,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	PreviousState string            `protobuf:"bytes,18,opt,name=previous_state,json=previousState,proto3" json:"previous_state,omitempty"`
+	Number  uint64            `protobuf:"varint,15,opt,name=number,proto3" json:"number,omitempty"`
+	DepotId string            `protobuf:"bytes,16,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
+	Labels  map[string]string `protobuf:"bytes,17,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// That of the latest owner that has reported the state.
 	Epoch uint64 `protobuf:"varint,19,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// With KIND_RULE_END.
 	Rule *Rule `protobuf:"bytes,21,opt,name=rule,proto3" json:"rule,omitempty"`
-	// Those of a rule with labels, never in an EventPage.
+	// Those of a rule with labels or of a total, never in an EventPage.
 	CoveredDepots []*CoveredDepot `protobuf:"bytes,22,rep,name=covered_depots,json=coveredDepots,proto3" json:"covered_depots,omitempty"`
+	// With KIND_GAP: the events of a former owner that would have followed newer states of their subjects, oldest first.
+	LateEvents    []*DepotEvent `protobuf:"bytes,25,rep,name=late_events,json=lateEvents,proto3" json:"late_events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,6 +289,13 @@ func (x *DepotEvent) GetHasMoved() bool {
 	return false
 }
 
+func (x *DepotEvent) GetPreviousState() string {
+	if x != nil {
+		return x.PreviousState
+	}
+	return ""
+}
+
 func (x *DepotEvent) GetNumber() uint64 {
 	if x != nil {
 		return x.Number
@@ -307,13 +317,6 @@ func (x *DepotEvent) GetLabels() map[string]string {
 	return nil
 }
 
-func (x *DepotEvent) GetPreviousState() string {
-	if x != nil {
-		return x.PreviousState
-	}
-	return ""
-}
-
 func (x *DepotEvent) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
@@ -331,6 +334,13 @@ func (x *DepotEvent) GetRule() *Rule {
 func (x *DepotEvent) GetCoveredDepots() []*CoveredDepot {
 	if x != nil {
 		return x.CoveredDepots
+	}
+	return nil
+}
+
+func (x *DepotEvent) GetLateEvents() []*DepotEvent {
+	if x != nil {
+		return x.LateEvents
 	}
 	return nil
 }
@@ -448,6 +458,51 @@ func (x *RuleEnds) GetPosition() *RuleEndPosition {
 	return nil
 }
 
+// TotalStates has an event of KIND_ENFORCEMENT for each active total. One without a state keeps the stored one.
+type TotalStates struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Events        []*DepotEvent          `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TotalStates) Reset() {
+	*x = TotalStates{}
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TotalStates) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TotalStates) ProtoMessage() {}
+
+func (x *TotalStates) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TotalStates.ProtoReflect.Descriptor instead.
+func (*TotalStates) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_events_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TotalStates) GetEvents() []*DepotEvent {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
 // RuleEndPosition follows the rules that end before unix_micros, and those up to rule_id that end at it.
 type RuleEndPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -459,7 +514,7 @@ type RuleEndPosition struct {
 
 func (x *RuleEndPosition) Reset() {
 	*x = RuleEndPosition{}
-	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[3]
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +526,7 @@ func (x *RuleEndPosition) String() string {
 func (*RuleEndPosition) ProtoMessage() {}
 
 func (x *RuleEndPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[3]
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +539,7 @@ func (x *RuleEndPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleEndPosition.ProtoReflect.Descriptor instead.
 func (*RuleEndPosition) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_events_proto_rawDescGZIP(), []int{3}
+	return file_ampgrant_wire_v1_events_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RuleEndPosition) GetUnixMicros() int64 {
@@ -521,7 +576,7 @@ type EventReport struct {
 
 func (x *EventReport) Reset() {
 	*x = EventReport{}
-	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[4]
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +588,7 @@ func (x *EventReport) String() string {
 func (*EventReport) ProtoMessage() {}
 
 func (x *EventReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[4]
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +601,7 @@ func (x *EventReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventReport.ProtoReflect.Descriptor instead.
 func (*EventReport) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_events_proto_rawDescGZIP(), []int{4}
+	return file_ampgrant_wire_v1_events_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EventReport) GetDepotId() string {
@@ -617,7 +672,7 @@ type ChargerLocation struct {
 
 func (x *ChargerLocation) Reset() {
 	*x = ChargerLocation{}
-	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +684,7 @@ func (x *ChargerLocation) String() string {
 func (*ChargerLocation) ProtoMessage() {}
 
 func (x *ChargerLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +697,7 @@ func (x *ChargerLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChargerLocation.ProtoReflect.Descriptor instead.
 func (*ChargerLocation) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_events_proto_rawDescGZIP(), []int{5}
+	return file_ampgrant_wire_v1_events_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ChargerLocation) GetDepotId() string {
@@ -673,7 +728,7 @@ type EventLog struct {
 
 func (x *EventLog) Reset() {
 	*x = EventLog{}
-	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +740,7 @@ func (x *EventLog) String() string {
 func (*EventLog) ProtoMessage() {}
 
 func (x *EventLog) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +753,7 @@ func (x *EventLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventLog.ProtoReflect.Descriptor instead.
 func (*EventLog) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_events_proto_rawDescGZIP(), []int{6}
+	return file_ampgrant_wire_v1_events_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EventLog) GetCount() uint64 {
@@ -747,7 +802,7 @@ type EventQuery struct {
 
 func (x *EventQuery) Reset() {
 	*x = EventQuery{}
-	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +814,7 @@ func (x *EventQuery) String() string {
 func (*EventQuery) ProtoMessage() {}
 
 func (x *EventQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +827,7 @@ func (x *EventQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventQuery.ProtoReflect.Descriptor instead.
 func (*EventQuery) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_events_proto_rawDescGZIP(), []int{7}
+	return file_ampgrant_wire_v1_events_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EventQuery) GetAfterNumber() uint64 {
@@ -833,7 +888,7 @@ type EventPage struct {
 
 func (x *EventPage) Reset() {
 	*x = EventPage{}
-	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +900,7 @@ func (x *EventPage) String() string {
 func (*EventPage) ProtoMessage() {}
 
 func (x *EventPage) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_events_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +913,7 @@ func (x *EventPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventPage.ProtoReflect.Descriptor instead.
 func (*EventPage) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_events_proto_rawDescGZIP(), []int{8}
+	return file_ampgrant_wire_v1_events_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EventPage) GetEvents() []*DepotEvent {
@@ -900,7 +955,7 @@ var File_ampgrant_wire_v1_events_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_events_proto_rawDesc = "" +
 	"\n" +
-	"\x1dampgrant/wire/v1/events.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/model.proto\"\xbd\b\n" +
+	"\x1dampgrant/wire/v1/events.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/model.proto\"\xfc\b\n" +
 	"\n" +
 	"DepotEvent\x125\n" +
 	"\x04kind\x18\x01 \x01(\x0e2!.ampgrant.wire.v1.DepotEvent.KindR\x04kind\x12\x1d\n" +
@@ -924,14 +979,16 @@ const file_ampgrant_wire_v1_events_proto_rawDesc = "" +
 	"\x12plugged_charger_id\x18\x14 \x01(\tR\x10pluggedChargerId\x12\x12\n" +
 	"\x04tier\x18\x17 \x01(\tR\x04tier\x12%\n" +
 	"\x0ecompletes_kind\x18\x0e \x01(\bR\rcompletesKind\x12\x1b\n" +
-	"\thas_moved\x18\x18 \x01(\bR\bhasMoved\x12\x16\n" +
+	"\thas_moved\x18\x18 \x01(\bR\bhasMoved\x12%\n" +
+	"\x0eprevious_state\x18\x12 \x01(\tR\rpreviousState\x12\x16\n" +
 	"\x06number\x18\x0f \x01(\x04R\x06number\x12\x19\n" +
 	"\bdepot_id\x18\x10 \x01(\tR\adepotId\x12@\n" +
-	"\x06labels\x18\x11 \x03(\v2(.ampgrant.wire.v1.DepotEvent.LabelsEntryR\x06labels\x12%\n" +
-	"\x0eprevious_state\x18\x12 \x01(\tR\rpreviousState\x12\x14\n" +
+	"\x06labels\x18\x11 \x03(\v2(.ampgrant.wire.v1.DepotEvent.LabelsEntryR\x06labels\x12\x14\n" +
 	"\x05epoch\x18\x13 \x01(\x04R\x05epoch\x12*\n" +
 	"\x04rule\x18\x15 \x01(\v2\x16.ampgrant.wire.v1.RuleR\x04rule\x12E\n" +
-	"\x0ecovered_depots\x18\x16 \x03(\v2\x1e.ampgrant.wire.v1.CoveredDepotR\rcoveredDepots\x1a9\n" +
+	"\x0ecovered_depots\x18\x16 \x03(\v2\x1e.ampgrant.wire.v1.CoveredDepotR\rcoveredDepots\x12=\n" +
+	"\vlate_events\x18\x19 \x03(\v2\x1c.ampgrant.wire.v1.DepotEventR\n" +
+	"lateEvents\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x95\x01\n" +
@@ -954,7 +1011,9 @@ const file_ampgrant_wire_v1_events_proto_rawDesc = "" +
 	"\bRuleEnds\x12\x12\n" +
 	"\x04tier\x18\x01 \x01(\tR\x04tier\x124\n" +
 	"\x06events\x18\x02 \x03(\v2\x1c.ampgrant.wire.v1.DepotEventR\x06events\x12=\n" +
-	"\bposition\x18\x03 \x01(\v2!.ampgrant.wire.v1.RuleEndPositionR\bposition\"K\n" +
+	"\bposition\x18\x03 \x01(\v2!.ampgrant.wire.v1.RuleEndPositionR\bposition\"C\n" +
+	"\vTotalStates\x124\n" +
+	"\x06events\x18\x01 \x03(\v2\x1c.ampgrant.wire.v1.DepotEventR\x06events\"K\n" +
 	"\x0fRuleEndPosition\x12\x1f\n" +
 	"\vunix_micros\x18\x01 \x01(\x03R\n" +
 	"unixMicros\x12\x17\n" +
@@ -1015,42 +1074,45 @@ func file_ampgrant_wire_v1_events_proto_rawDescGZIP() []byte {
 }
 
 var file_ampgrant_wire_v1_events_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ampgrant_wire_v1_events_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_ampgrant_wire_v1_events_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_ampgrant_wire_v1_events_proto_goTypes = []any{
 	(DepotEvent_Kind)(0),    // 0: ampgrant.wire.v1.DepotEvent.Kind
 	(*DepotEvent)(nil),      // 1: ampgrant.wire.v1.DepotEvent
 	(*CoveredDepot)(nil),    // 2: ampgrant.wire.v1.CoveredDepot
 	(*RuleEnds)(nil),        // 3: ampgrant.wire.v1.RuleEnds
-	(*RuleEndPosition)(nil), // 4: ampgrant.wire.v1.RuleEndPosition
-	(*EventReport)(nil),     // 5: ampgrant.wire.v1.EventReport
-	(*ChargerLocation)(nil), // 6: ampgrant.wire.v1.ChargerLocation
-	(*EventLog)(nil),        // 7: ampgrant.wire.v1.EventLog
-	(*EventQuery)(nil),      // 8: ampgrant.wire.v1.EventQuery
-	(*EventPage)(nil),       // 9: ampgrant.wire.v1.EventPage
-	nil,                     // 10: ampgrant.wire.v1.DepotEvent.LabelsEntry
-	nil,                     // 11: ampgrant.wire.v1.CoveredDepot.LabelsEntry
-	nil,                     // 12: ampgrant.wire.v1.EventReport.LabelsEntry
-	nil,                     // 13: ampgrant.wire.v1.EventQuery.TokenLabelsEntry
-	(*Rule)(nil),            // 14: ampgrant.wire.v1.Rule
+	(*TotalStates)(nil),     // 4: ampgrant.wire.v1.TotalStates
+	(*RuleEndPosition)(nil), // 5: ampgrant.wire.v1.RuleEndPosition
+	(*EventReport)(nil),     // 6: ampgrant.wire.v1.EventReport
+	(*ChargerLocation)(nil), // 7: ampgrant.wire.v1.ChargerLocation
+	(*EventLog)(nil),        // 8: ampgrant.wire.v1.EventLog
+	(*EventQuery)(nil),      // 9: ampgrant.wire.v1.EventQuery
+	(*EventPage)(nil),       // 10: ampgrant.wire.v1.EventPage
+	nil,                     // 11: ampgrant.wire.v1.DepotEvent.LabelsEntry
+	nil,                     // 12: ampgrant.wire.v1.CoveredDepot.LabelsEntry
+	nil,                     // 13: ampgrant.wire.v1.EventReport.LabelsEntry
+	nil,                     // 14: ampgrant.wire.v1.EventQuery.TokenLabelsEntry
+	(*Rule)(nil),            // 15: ampgrant.wire.v1.Rule
 }
 var file_ampgrant_wire_v1_events_proto_depIdxs = []int32{
 	0,  // 0: ampgrant.wire.v1.DepotEvent.kind:type_name -> ampgrant.wire.v1.DepotEvent.Kind
-	10, // 1: ampgrant.wire.v1.DepotEvent.labels:type_name -> ampgrant.wire.v1.DepotEvent.LabelsEntry
-	14, // 2: ampgrant.wire.v1.DepotEvent.rule:type_name -> ampgrant.wire.v1.Rule
+	11, // 1: ampgrant.wire.v1.DepotEvent.labels:type_name -> ampgrant.wire.v1.DepotEvent.LabelsEntry
+	15, // 2: ampgrant.wire.v1.DepotEvent.rule:type_name -> ampgrant.wire.v1.Rule
 	2,  // 3: ampgrant.wire.v1.DepotEvent.covered_depots:type_name -> ampgrant.wire.v1.CoveredDepot
-	11, // 4: ampgrant.wire.v1.CoveredDepot.labels:type_name -> ampgrant.wire.v1.CoveredDepot.LabelsEntry
-	1,  // 5: ampgrant.wire.v1.RuleEnds.events:type_name -> ampgrant.wire.v1.DepotEvent
-	4,  // 6: ampgrant.wire.v1.RuleEnds.position:type_name -> ampgrant.wire.v1.RuleEndPosition
-	12, // 7: ampgrant.wire.v1.EventReport.labels:type_name -> ampgrant.wire.v1.EventReport.LabelsEntry
-	1,  // 8: ampgrant.wire.v1.EventReport.events:type_name -> ampgrant.wire.v1.DepotEvent
-	13, // 9: ampgrant.wire.v1.EventQuery.token_labels:type_name -> ampgrant.wire.v1.EventQuery.TokenLabelsEntry
-	0,  // 10: ampgrant.wire.v1.EventQuery.kinds:type_name -> ampgrant.wire.v1.DepotEvent.Kind
-	1,  // 11: ampgrant.wire.v1.EventPage.events:type_name -> ampgrant.wire.v1.DepotEvent
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	1,  // 4: ampgrant.wire.v1.DepotEvent.late_events:type_name -> ampgrant.wire.v1.DepotEvent
+	12, // 5: ampgrant.wire.v1.CoveredDepot.labels:type_name -> ampgrant.wire.v1.CoveredDepot.LabelsEntry
+	1,  // 6: ampgrant.wire.v1.RuleEnds.events:type_name -> ampgrant.wire.v1.DepotEvent
+	5,  // 7: ampgrant.wire.v1.RuleEnds.position:type_name -> ampgrant.wire.v1.RuleEndPosition
+	1,  // 8: ampgrant.wire.v1.TotalStates.events:type_name -> ampgrant.wire.v1.DepotEvent
+	13, // 9: ampgrant.wire.v1.EventReport.labels:type_name -> ampgrant.wire.v1.EventReport.LabelsEntry
+	1,  // 10: ampgrant.wire.v1.EventReport.events:type_name -> ampgrant.wire.v1.DepotEvent
+	14, // 11: ampgrant.wire.v1.EventQuery.token_labels:type_name -> ampgrant.wire.v1.EventQuery.TokenLabelsEntry
+	0,  // 12: ampgrant.wire.v1.EventQuery.kinds:type_name -> ampgrant.wire.v1.DepotEvent.Kind
+	1,  // 13: ampgrant.wire.v1.EventPage.events:type_name -> ampgrant.wire.v1.DepotEvent
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_events_proto_init() }
@@ -1059,14 +1121,14 @@ func file_ampgrant_wire_v1_events_proto_init() {
 		return
 	}
 	file_ampgrant_wire_v1_model_proto_init()
-	file_ampgrant_wire_v1_events_proto_msgTypes[7].OneofWrappers = []any{}
+	file_ampgrant_wire_v1_events_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_events_proto_rawDesc), len(file_ampgrant_wire_v1_events_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -624,6 +624,8 @@ type FormerTariff struct {
 	// Absent for a time without prices.
 	Tariff        *Tariff `protobuf:"bytes,1,opt,name=tariff,proto3" json:"tariff,omitempty"`
 	EndUnixMicros int64   `protobuf:"varint,2,opt,name=end_unix_micros,json=endUnixMicros,proto3" json:"end_unix_micros,omitempty"`
+	// That of the tariff's windows. It is empty if the depot still has that zone.
+	TimeZone      string `protobuf:"bytes,3,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -670,6 +672,13 @@ func (x *FormerTariff) GetEndUnixMicros() int64 {
 		return x.EndUnixMicros
 	}
 	return 0
+}
+
+func (x *FormerTariff) GetTimeZone() string {
+	if x != nil {
+		return x.TimeZone
+	}
+	return ""
 }
 
 type PriceWindow struct {
@@ -1039,10 +1048,11 @@ const file_ampgrant_wire_v1_planning_proto_rawDesc = "" +
 	"\x14_base_micros_per_kwh\"d\n" +
 	"\rTariffHistory\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x128\n" +
-	"\atariffs\x18\x02 \x03(\v2\x1e.ampgrant.wire.v1.FormerTariffR\atariffs\"h\n" +
+	"\atariffs\x18\x02 \x03(\v2\x1e.ampgrant.wire.v1.FormerTariffR\atariffs\"\x85\x01\n" +
 	"\fFormerTariff\x120\n" +
 	"\x06tariff\x18\x01 \x01(\v2\x18.ampgrant.wire.v1.TariffR\x06tariff\x12&\n" +
-	"\x0fend_unix_micros\x18\x02 \x01(\x03R\rendUnixMicros\"h\n" +
+	"\x0fend_unix_micros\x18\x02 \x01(\x03R\rendUnixMicros\x12\x1b\n" +
+	"\ttime_zone\x18\x03 \x01(\tR\btimeZone\"h\n" +
 	"\vPriceWindow\x123\n" +
 	"\x05daily\x18\x01 \x01(\v2\x1d.ampgrant.wire.v1.DailyWindowR\x05daily\x12$\n" +
 	"\x0emicros_per_kwh\x18\x02 \x01(\x03R\fmicrosPerKwh\"\x86\x01\n" +

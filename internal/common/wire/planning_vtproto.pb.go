@@ -192,6 +192,7 @@ func (m *FormerTariff) CloneVT() *FormerTariff {
 	r := new(FormerTariff)
 	r.Tariff = m.Tariff.CloneVT()
 	r.EndUnixMicros = m.EndUnixMicros
+	r.TimeZone = m.TimeZone
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -586,6 +587,9 @@ func (this *FormerTariff) EqualVT(that *FormerTariff) bool {
 		return false
 	}
 	if this.EndUnixMicros != that.EndUnixMicros {
+		return false
+	}
+	if this.TimeZone != that.TimeZone {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1227,6 +1231,13 @@ func (m *FormerTariff) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.TimeZone) > 0 {
+		i -= len(m.TimeZone)
+		copy(dAtA[i:], m.TimeZone)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TimeZone)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.EndUnixMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndUnixMicros))
 		i--
@@ -1755,6 +1766,10 @@ func (m *FormerTariff) SizeVT() (n int) {
 	}
 	if m.EndUnixMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndUnixMicros))
+	}
+	l = len(m.TimeZone)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3223,6 +3238,38 @@ func (m *FormerTariff) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeZone", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TimeZone = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -278,6 +278,7 @@ type RecordCommand struct {
 	//	*RecordCommand_Events
 	//	*RecordCommand_Removals
 	//	*RecordCommand_RuleEnds
+	//	*RecordCommand_TotalStates
 	Kind          isRecordCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -374,6 +375,15 @@ func (x *RecordCommand) GetRuleEnds() *RuleEnds {
 	return nil
 }
 
+func (x *RecordCommand) GetTotalStates() *TotalStates {
+	if x != nil {
+		if x, ok := x.Kind.(*RecordCommand_TotalStates); ok {
+			return x.TotalStates
+		}
+	}
+	return nil
+}
+
 type isRecordCommand_Kind interface {
 	isRecordCommand_Kind()
 }
@@ -403,6 +413,10 @@ type RecordCommand_RuleEnds struct {
 	RuleEnds *RuleEnds `protobuf:"bytes,6,opt,name=rule_ends,json=ruleEnds,proto3,oneof"`
 }
 
+type RecordCommand_TotalStates struct {
+	TotalStates *TotalStates `protobuf:"bytes,7,opt,name=total_states,json=totalStates,proto3,oneof"`
+}
+
 func (*RecordCommand_Batch) isRecordCommand_Kind() {}
 
 func (*RecordCommand_Billing) isRecordCommand_Kind() {}
@@ -414,6 +428,8 @@ func (*RecordCommand_Events) isRecordCommand_Kind() {}
 func (*RecordCommand_Removals) isRecordCommand_Kind() {}
 
 func (*RecordCommand_RuleEnds) isRecordCommand_Kind() {}
+
+func (*RecordCommand_TotalStates) isRecordCommand_Kind() {}
 
 // Removals ends the sessions and states of chargers and depots that have left the topology.
 // An element has no effect if an owner has reported its subject since the leader read it.
@@ -1403,14 +1419,15 @@ const file_ampgrant_wire_v1_records_proto_rawDesc = "" +
 	"\x0eRecordMutation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x17\n" +
-	"\aend_key\x18\x03 \x01(\fR\x06endKey\"\xf4\x02\n" +
+	"\aend_key\x18\x03 \x01(\fR\x06endKey\"\xb8\x03\n" +
 	"\rRecordCommand\x125\n" +
 	"\x05batch\x18\x01 \x01(\v2\x1d.ampgrant.wire.v1.RecordBatchH\x00R\x05batch\x12<\n" +
 	"\abilling\x18\x02 \x01(\v2 .ampgrant.wire.v1.BillingCommandH\x00R\abilling\x128\n" +
 	"\x06energy\x18\x03 \x01(\v2\x1e.ampgrant.wire.v1.EnergyReportH\x00R\x06energy\x127\n" +
 	"\x06events\x18\x04 \x01(\v2\x1d.ampgrant.wire.v1.EventReportH\x00R\x06events\x128\n" +
 	"\bremovals\x18\x05 \x01(\v2\x1a.ampgrant.wire.v1.RemovalsH\x00R\bremovals\x129\n" +
-	"\trule_ends\x18\x06 \x01(\v2\x1a.ampgrant.wire.v1.RuleEndsH\x00R\bruleEndsB\x06\n" +
+	"\trule_ends\x18\x06 \x01(\v2\x1a.ampgrant.wire.v1.RuleEndsH\x00R\bruleEnds\x12B\n" +
+	"\ftotal_states\x18\a \x01(\v2\x1d.ampgrant.wire.v1.TotalStatesH\x00R\vtotalStatesB\x06\n" +
 	"\x04kind\"\xa5\x01\n" +
 	"\bRemovals\x12\x1f\n" +
 	"\vunix_micros\x18\x01 \x01(\x03R\n" +
@@ -1533,9 +1550,10 @@ var file_ampgrant_wire_v1_records_proto_goTypes = []any{
 	(*EnergyReport)(nil),             // 22: ampgrant.wire.v1.EnergyReport
 	(*EventReport)(nil),              // 23: ampgrant.wire.v1.EventReport
 	(*RuleEnds)(nil),                 // 24: ampgrant.wire.v1.RuleEnds
-	(*DepotEvent)(nil),               // 25: ampgrant.wire.v1.DepotEvent
-	(*BillingResult)(nil),            // 26: ampgrant.wire.v1.BillingResult
-	(*OrphanedQueue)(nil),            // 27: ampgrant.wire.v1.OrphanedQueue
+	(*TotalStates)(nil),              // 25: ampgrant.wire.v1.TotalStates
+	(*DepotEvent)(nil),               // 26: ampgrant.wire.v1.DepotEvent
+	(*BillingResult)(nil),            // 27: ampgrant.wire.v1.BillingResult
+	(*OrphanedQueue)(nil),            // 28: ampgrant.wire.v1.OrphanedQueue
 }
 var file_ampgrant_wire_v1_records_proto_depIdxs = []int32{
 	2,  // 0: ampgrant.wire.v1.RecordBatch.conditions:type_name -> ampgrant.wire.v1.RecordCondition
@@ -1546,24 +1564,25 @@ var file_ampgrant_wire_v1_records_proto_depIdxs = []int32{
 	23, // 5: ampgrant.wire.v1.RecordCommand.events:type_name -> ampgrant.wire.v1.EventReport
 	5,  // 6: ampgrant.wire.v1.RecordCommand.removals:type_name -> ampgrant.wire.v1.Removals
 	24, // 7: ampgrant.wire.v1.RecordCommand.rule_ends:type_name -> ampgrant.wire.v1.RuleEnds
-	6,  // 8: ampgrant.wire.v1.Removals.connectors:type_name -> ampgrant.wire.v1.RemovedConnector
-	25, // 9: ampgrant.wire.v1.Removals.states:type_name -> ampgrant.wire.v1.DepotEvent
-	4,  // 10: ampgrant.wire.v1.RecordEntry.commands:type_name -> ampgrant.wire.v1.RecordCommand
-	0,  // 11: ampgrant.wire.v1.RecordResult.code:type_name -> ampgrant.wire.v1.RecordResult.Code
-	26, // 12: ampgrant.wire.v1.RecordResult.billing:type_name -> ampgrant.wire.v1.BillingResult
-	4,  // 13: ampgrant.wire.v1.RecordRequests.commands:type_name -> ampgrant.wire.v1.RecordCommand
-	8,  // 14: ampgrant.wire.v1.RecordReplies.results:type_name -> ampgrant.wire.v1.RecordResult
-	27, // 15: ampgrant.wire.v1.ListOrphansResponse.queues:type_name -> ampgrant.wire.v1.OrphanedQueue
-	14, // 16: ampgrant.wire.v1.RecordFrame.start:type_name -> ampgrant.wire.v1.RecordPosition
-	3,  // 17: ampgrant.wire.v1.RecordFrame.records:type_name -> ampgrant.wire.v1.RecordMutation
-	14, // 18: ampgrant.wire.v1.RecordFrame.end:type_name -> ampgrant.wire.v1.RecordPosition
-	19, // 19: ampgrant.wire.v1.RecordGroupChange.previous:type_name -> ampgrant.wire.v1.RecordGroup
-	19, // 20: ampgrant.wire.v1.RecordGroupChange.next:type_name -> ampgrant.wire.v1.RecordGroup
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	25, // 8: ampgrant.wire.v1.RecordCommand.total_states:type_name -> ampgrant.wire.v1.TotalStates
+	6,  // 9: ampgrant.wire.v1.Removals.connectors:type_name -> ampgrant.wire.v1.RemovedConnector
+	26, // 10: ampgrant.wire.v1.Removals.states:type_name -> ampgrant.wire.v1.DepotEvent
+	4,  // 11: ampgrant.wire.v1.RecordEntry.commands:type_name -> ampgrant.wire.v1.RecordCommand
+	0,  // 12: ampgrant.wire.v1.RecordResult.code:type_name -> ampgrant.wire.v1.RecordResult.Code
+	27, // 13: ampgrant.wire.v1.RecordResult.billing:type_name -> ampgrant.wire.v1.BillingResult
+	4,  // 14: ampgrant.wire.v1.RecordRequests.commands:type_name -> ampgrant.wire.v1.RecordCommand
+	8,  // 15: ampgrant.wire.v1.RecordReplies.results:type_name -> ampgrant.wire.v1.RecordResult
+	28, // 16: ampgrant.wire.v1.ListOrphansResponse.queues:type_name -> ampgrant.wire.v1.OrphanedQueue
+	14, // 17: ampgrant.wire.v1.RecordFrame.start:type_name -> ampgrant.wire.v1.RecordPosition
+	3,  // 18: ampgrant.wire.v1.RecordFrame.records:type_name -> ampgrant.wire.v1.RecordMutation
+	14, // 19: ampgrant.wire.v1.RecordFrame.end:type_name -> ampgrant.wire.v1.RecordPosition
+	19, // 20: ampgrant.wire.v1.RecordGroupChange.previous:type_name -> ampgrant.wire.v1.RecordGroup
+	19, // 21: ampgrant.wire.v1.RecordGroupChange.next:type_name -> ampgrant.wire.v1.RecordGroup
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_records_proto_init() }
@@ -1581,6 +1600,7 @@ func file_ampgrant_wire_v1_records_proto_init() {
 		(*RecordCommand_Events)(nil),
 		(*RecordCommand_Removals)(nil),
 		(*RecordCommand_RuleEnds)(nil),
+		(*RecordCommand_TotalStates)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -181,6 +181,15 @@ func (m *RecordCommand_RuleEnds) CloneVT() isRecordCommand_Kind {
 	return r
 }
 
+func (m *RecordCommand_TotalStates) CloneVT() isRecordCommand_Kind {
+	if m == nil {
+		return (*RecordCommand_TotalStates)(nil)
+	}
+	r := new(RecordCommand_TotalStates)
+	r.TotalStates = m.TotalStates.CloneVT()
+	return r
+}
+
 func (m *Removals) CloneVT() *Removals {
 	if m == nil {
 		return (*Removals)(nil)
@@ -806,6 +815,31 @@ func (this *RecordCommand_RuleEnds) EqualVT(thatIface isRecordCommand_Kind) bool
 		}
 		if q == nil {
 			q = &RuleEnds{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *RecordCommand_TotalStates) EqualVT(thatIface isRecordCommand_Kind) bool {
+	that, ok := thatIface.(*RecordCommand_TotalStates)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.TotalStates, that.TotalStates; p != q {
+		if p == nil {
+			p = &TotalStates{}
+		}
+		if q == nil {
+			q = &TotalStates{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -1627,6 +1661,25 @@ func (m *RecordCommand_RuleEnds) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x32
+	}
+	return len(dAtA) - i, nil
+}
+func (m *RecordCommand_TotalStates) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RecordCommand_TotalStates) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.TotalStates != nil {
+		size, err := m.TotalStates.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
 	}
 	return len(dAtA) - i, nil
 }
@@ -2643,6 +2696,18 @@ func (m *RecordCommand_RuleEnds) SizeVT() (n int) {
 	_ = l
 	if m.RuleEnds != nil {
 		l = m.RuleEnds.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *RecordCommand_TotalStates) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.TotalStates != nil {
+		l = m.TotalStates.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -3675,6 +3740,47 @@ func (m *RecordCommand) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &RecordCommand_RuleEnds{RuleEnds: v}
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TotalStates", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*RecordCommand_TotalStates); ok {
+				if err := oneof.TotalStates.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &TotalStates{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &RecordCommand_TotalStates{TotalStates: v}
 			}
 			iNdEx = postIndex
 		default:
