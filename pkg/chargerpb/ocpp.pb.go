@@ -910,8 +910,10 @@ type OcppHandover struct {
 	ProfileDoubtEpoch uint64 `protobuf:"varint,26,opt,name=profile_doubt_epoch,json=profileDoubtEpoch,proto3" json:"profile_doubt_epoch,omitempty"`
 	// How far the charger's timestamps are behind UTC, because they are in local time.
 	ZoneSkewSeconds int32 `protobuf:"zigzag32,27,opt,name=zone_skew_seconds,json=zoneSkewSeconds,proto3" json:"zone_skew_seconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A limit below the minimum of all running transactions has suspended each of them.
+	NeedsMinimumForAll bool `protobuf:"varint,28,opt,name=needs_minimum_for_all,json=needsMinimumForAll,proto3" json:"needs_minimum_for_all,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *OcppHandover) Reset() {
@@ -1103,6 +1105,13 @@ func (x *OcppHandover) GetZoneSkewSeconds() int32 {
 		return x.ZoneSkewSeconds
 	}
 	return 0
+}
+
+func (x *OcppHandover) GetNeedsMinimumForAll() bool {
+	if x != nil {
+		return x.NeedsMinimumForAll
+	}
+	return false
 }
 
 // OcppSessionRecord lets a Session outlast its connection. Times are Unix microseconds.
@@ -1702,7 +1711,7 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x12stores_two_periods\x18C \x01(\bR\x10storesTwoPeriodsB\x10\n" +
 	"\x0e_measured_ampsB\x11\n" +
 	"\x0f_scheduled_ampsB\x12\n" +
-	"\x10_scheduled_watts\"\xf3\b\n" +
+	"\x10_scheduled_watts\"\xa6\t\n" +
 	"\fOcppHandover\x12>\n" +
 	"\arunning\x18\x01 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\arunning\x12F\n" +
 	"\vinterrupted\x18\x02 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\vinterrupted\x12!\n" +
@@ -1729,7 +1738,8 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x0fcleared_purpose\x18\x18 \x01(\tR\x0eclearedPurpose\x12+\n" +
 	"\x11reports_occupancy\x18\x19 \x01(\bR\x10reportsOccupancy\x12.\n" +
 	"\x13profile_doubt_epoch\x18\x1a \x01(\x04R\x11profileDoubtEpoch\x12*\n" +
-	"\x11zone_skew_seconds\x18\x1b \x01(\x11R\x0fzoneSkewSecondsJ\x04\b\x03\x10\x04J\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\b\x12\x10\x13\"\x80\x05\n" +
+	"\x11zone_skew_seconds\x18\x1b \x01(\x11R\x0fzoneSkewSeconds\x121\n" +
+	"\x15needs_minimum_for_all\x18\x1c \x01(\bR\x12needsMinimumForAllJ\x04\b\x03\x10\x04J\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\b\x12\x10\x13\"\x80\x05\n" +
 	"\x11OcppSessionRecord\x12\x1b\n" +
 	"\toutlet_id\x18\x01 \x01(\x05R\boutletId\x126\n" +
 	"\asession\x18\x02 \x01(\v2\x1c.ampgrant.charger.v1.SessionR\asession\x12C\n" +

@@ -186,6 +186,7 @@ func (m *OcppHandover) CloneVT() *OcppHandover {
 	r.ReportsOccupancy = m.ReportsOccupancy
 	r.ProfileDoubtEpoch = m.ProfileDoubtEpoch
 	r.ZoneSkewSeconds = m.ZoneSkewSeconds
+	r.NeedsMinimumForAll = m.NeedsMinimumForAll
 	if rhs := m.Running; rhs != nil {
 		tmpContainer := make([]*OcppTransaction, len(rhs))
 		for k, v := range rhs {
@@ -803,6 +804,9 @@ func (this *OcppHandover) EqualVT(that *OcppHandover) bool {
 		return false
 	}
 	if this.ZoneSkewSeconds != that.ZoneSkewSeconds {
+		return false
+	}
+	if this.NeedsMinimumForAll != that.NeedsMinimumForAll {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1723,6 +1727,18 @@ func (m *OcppHandover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NeedsMinimumForAll {
+		i--
+		if m.NeedsMinimumForAll {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.ZoneSkewSeconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint32(m.ZoneSkewSeconds)<<1)^uint32((m.ZoneSkewSeconds>>31))))
@@ -2817,6 +2833,9 @@ func (m *OcppHandover) SizeVT() (n int) {
 	}
 	if m.ZoneSkewSeconds != 0 {
 		n += 2 + protohelpers.SizeOfZigzag(uint64(m.ZoneSkewSeconds))
+	}
+	if m.NeedsMinimumForAll {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5394,6 +5413,26 @@ func (m *OcppHandover) UnmarshalVT(dAtA []byte) error {
 			}
 			v = int32((uint32(v) >> 1) ^ uint32(((v&1)<<31)>>31))
 			m.ZoneSkewSeconds = v
+		case 28:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsMinimumForAll", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsMinimumForAll = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

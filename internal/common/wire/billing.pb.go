@@ -732,6 +732,8 @@ type BillingQueue struct {
 	RefusedTransactionIds []string `protobuf:"bytes,14,rep,name=refused_transaction_ids,json=refusedTransactionIds,proto3" json:"refused_transaction_ids,omitempty"`
 	// The OCPP version that the CSMS has last chosen for a charger that offers several, or empty.
 	ChosenOcppVersion string `protobuf:"bytes,15,opt,name=chosen_ocpp_version,json=chosenOcppVersion,proto3" json:"chosen_ocpp_version,omitempty"`
+	// The digest of the latest relayed_copy, which a repeated command must not list again.
+	RelayedCopyDigest []byte `protobuf:"bytes,16,opt,name=relayed_copy_digest,json=relayedCopyDigest,proto3" json:"relayed_copy_digest,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -869,6 +871,13 @@ func (x *BillingQueue) GetChosenOcppVersion() string {
 		return x.ChosenOcppVersion
 	}
 	return ""
+}
+
+func (x *BillingQueue) GetRelayedCopyDigest() []byte {
+	if x != nil {
+		return x.RelayedCopyDigest
+	}
+	return nil
 }
 
 // BillingCommand changes the outbox. Each can be repeated.
@@ -1359,8 +1368,11 @@ func (x *FinishBillingAttempt) GetAuthorization() FinishBillingAttempt_Authoriza
 
 // EndBillingTransaction marks an alias as ended and deletes a refusal, after a direct relay has ended or authorized the transaction.
 type EndBillingTransaction struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TransactionId string                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if there is only a relayed_copy.
+	TransactionId string `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	// A message, without its payload, that the CSMS may have had twice by direct relays. It is listed as possibly duplicated.
+	RelayedCopy   *BillingMessage `protobuf:"bytes,2,opt,name=relayed_copy,json=relayedCopy,proto3" json:"relayed_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1400,6 +1412,13 @@ func (x *EndBillingTransaction) GetTransactionId() string {
 		return x.TransactionId
 	}
 	return ""
+}
+
+func (x *EndBillingTransaction) GetRelayedCopy() *BillingMessage {
+	if x != nil {
+		return x.RelayedCopy
+	}
+	return nil
 }
 
 // ImportBillingMessages appends what an earlier release kept in the control state.
@@ -2217,7 +2236,7 @@ const file_ampgrant_wire_v1_billing_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"b\n" +
 	"\x0eBillingAttempt\x124\n" +
 	"\x05claim\x18\x01 \x01(\v2\x1e.ampgrant.wire.v1.BillingClaimR\x05claim\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xbf\x05\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xef\x05\n" +
 	"\fBillingQueue\x12\x1d\n" +
 	"\n" +
 	"charger_id\x18\x01 \x01(\tR\tchargerId\x12#\n" +
@@ -2236,7 +2255,8 @@ const file_ampgrant_wire_v1_billing_proto_rawDesc = "" +
 	"\x11first_unix_micros\x18\f \x01(\x03R\x0ffirstUnixMicros\x12+\n" +
 	"\x11error_description\x18\r \x01(\tR\x10errorDescription\x126\n" +
 	"\x17refused_transaction_ids\x18\x0e \x03(\tR\x15refusedTransactionIds\x12.\n" +
-	"\x13chosen_ocpp_version\x18\x0f \x01(\tR\x11chosenOcppVersion\"\xdb\x05\n" +
+	"\x13chosen_ocpp_version\x18\x0f \x01(\tR\x11chosenOcppVersion\x12.\n" +
+	"\x13relayed_copy_digest\x18\x10 \x01(\fR\x11relayedCopyDigest\"\xdb\x05\n" +
 	"\x0eBillingCommand\x12\x1d\n" +
 	"\n" +
 	"charger_id\x18\x01 \x01(\tR\tchargerId\x124\n" +
@@ -2281,9 +2301,10 @@ const file_ampgrant_wire_v1_billing_proto_rawDesc = "" +
 	"\rAuthorization\x12\x1d\n" +
 	"\x19AUTHORIZATION_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16AUTHORIZATION_ACCEPTED\x10\x01\x12\x19\n" +
-	"\x15AUTHORIZATION_REFUSED\x10\x02\">\n" +
+	"\x15AUTHORIZATION_REFUSED\x10\x02\"\x83\x01\n" +
 	"\x15EndBillingTransaction\x12%\n" +
-	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\"\xb0\x01\n" +
+	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12C\n" +
+	"\frelayed_copy\x18\x02 \x01(\v2 .ampgrant.wire.v1.BillingMessageR\vrelayedCopy\"\xb0\x01\n" +
 	"\x15ImportBillingMessages\x128\n" +
 	"\aaliases\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.BillingAliasR\aaliases\x12<\n" +
 	"\bmessages\x18\x02 \x03(\v2 .ampgrant.wire.v1.BillingMessageR\bmessages\x12\x1f\n" +
@@ -2434,27 +2455,28 @@ var file_ampgrant_wire_v1_billing_proto_depIdxs = []int32{
 	4,  // 16: ampgrant.wire.v1.AppendBillingMessage.message:type_name -> ampgrant.wire.v1.BillingMessage
 	0,  // 17: ampgrant.wire.v1.FinishBillingAttempt.outcome:type_name -> ampgrant.wire.v1.FinishBillingAttempt.Outcome
 	1,  // 18: ampgrant.wire.v1.FinishBillingAttempt.authorization:type_name -> ampgrant.wire.v1.FinishBillingAttempt.Authorization
-	5,  // 19: ampgrant.wire.v1.ImportBillingMessages.aliases:type_name -> ampgrant.wire.v1.BillingAlias
-	4,  // 20: ampgrant.wire.v1.ImportBillingMessages.messages:type_name -> ampgrant.wire.v1.BillingMessage
-	2,  // 21: ampgrant.wire.v1.BillingChange.action:type_name -> ampgrant.wire.v1.BillingChange.Action
-	26, // 22: ampgrant.wire.v1.BillingChange.caller:type_name -> ampgrant.wire.v1.Caller
-	2,  // 23: ampgrant.wire.v1.BillingChangeRecord.action:type_name -> ampgrant.wire.v1.BillingChange.Action
-	9,  // 24: ampgrant.wire.v1.BillingResult.queue:type_name -> ampgrant.wire.v1.BillingQueue
-	6,  // 25: ampgrant.wire.v1.BillingResult.receipt:type_name -> ampgrant.wire.v1.BillingReceipt
-	4,  // 26: ampgrant.wire.v1.BillingResult.message:type_name -> ampgrant.wire.v1.BillingMessage
-	3,  // 27: ampgrant.wire.v1.BillingQuery.kind:type_name -> ampgrant.wire.v1.BillingQuery.Kind
-	26, // 28: ampgrant.wire.v1.BillingQuery.caller:type_name -> ampgrant.wire.v1.Caller
-	24, // 29: ampgrant.wire.v1.BillingPage.summary:type_name -> ampgrant.wire.v1.BillingSummary
-	9,  // 30: ampgrant.wire.v1.BillingPage.queues:type_name -> ampgrant.wire.v1.BillingQueue
-	4,  // 31: ampgrant.wire.v1.BillingPage.messages:type_name -> ampgrant.wire.v1.BillingMessage
-	19, // 32: ampgrant.wire.v1.BillingPage.changes:type_name -> ampgrant.wire.v1.BillingChangeRecord
-	21, // 33: ampgrant.wire.v1.BillingSummary.totals:type_name -> ampgrant.wire.v1.BillingTotals
-	7,  // 34: ampgrant.wire.v1.OrphanedQueue.holder:type_name -> ampgrant.wire.v1.BillingClaim
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	4,  // 19: ampgrant.wire.v1.EndBillingTransaction.relayed_copy:type_name -> ampgrant.wire.v1.BillingMessage
+	5,  // 20: ampgrant.wire.v1.ImportBillingMessages.aliases:type_name -> ampgrant.wire.v1.BillingAlias
+	4,  // 21: ampgrant.wire.v1.ImportBillingMessages.messages:type_name -> ampgrant.wire.v1.BillingMessage
+	2,  // 22: ampgrant.wire.v1.BillingChange.action:type_name -> ampgrant.wire.v1.BillingChange.Action
+	26, // 23: ampgrant.wire.v1.BillingChange.caller:type_name -> ampgrant.wire.v1.Caller
+	2,  // 24: ampgrant.wire.v1.BillingChangeRecord.action:type_name -> ampgrant.wire.v1.BillingChange.Action
+	9,  // 25: ampgrant.wire.v1.BillingResult.queue:type_name -> ampgrant.wire.v1.BillingQueue
+	6,  // 26: ampgrant.wire.v1.BillingResult.receipt:type_name -> ampgrant.wire.v1.BillingReceipt
+	4,  // 27: ampgrant.wire.v1.BillingResult.message:type_name -> ampgrant.wire.v1.BillingMessage
+	3,  // 28: ampgrant.wire.v1.BillingQuery.kind:type_name -> ampgrant.wire.v1.BillingQuery.Kind
+	26, // 29: ampgrant.wire.v1.BillingQuery.caller:type_name -> ampgrant.wire.v1.Caller
+	24, // 30: ampgrant.wire.v1.BillingPage.summary:type_name -> ampgrant.wire.v1.BillingSummary
+	9,  // 31: ampgrant.wire.v1.BillingPage.queues:type_name -> ampgrant.wire.v1.BillingQueue
+	4,  // 32: ampgrant.wire.v1.BillingPage.messages:type_name -> ampgrant.wire.v1.BillingMessage
+	19, // 33: ampgrant.wire.v1.BillingPage.changes:type_name -> ampgrant.wire.v1.BillingChangeRecord
+	21, // 34: ampgrant.wire.v1.BillingSummary.totals:type_name -> ampgrant.wire.v1.BillingTotals
+	7,  // 35: ampgrant.wire.v1.OrphanedQueue.holder:type_name -> ampgrant.wire.v1.BillingClaim
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_billing_proto_init() }

@@ -179,6 +179,11 @@ func (m *BillingQueue) CloneVT() *BillingQueue {
 		copy(tmpContainer, rhs)
 		r.RefusedTransactionIds = tmpContainer
 	}
+	if rhs := m.RelayedCopyDigest; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.RelayedCopyDigest = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -384,6 +389,7 @@ func (m *EndBillingTransaction) CloneVT() *EndBillingTransaction {
 	}
 	r := new(EndBillingTransaction)
 	r.TransactionId = m.TransactionId
+	r.RelayedCopy = m.RelayedCopy.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -884,6 +890,9 @@ func (this *BillingQueue) EqualVT(that *BillingQueue) bool {
 	if this.ChosenOcppVersion != that.ChosenOcppVersion {
 		return false
 	}
+	if string(this.RelayedCopyDigest) != string(that.RelayedCopyDigest) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1254,6 +1263,9 @@ func (this *EndBillingTransaction) EqualVT(that *EndBillingTransaction) bool {
 		return false
 	}
 	if this.TransactionId != that.TransactionId {
+		return false
+	}
+	if !this.RelayedCopy.EqualVT(that.RelayedCopy) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2076,6 +2088,15 @@ func (m *BillingQueue) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RelayedCopyDigest) > 0 {
+		i -= len(m.RelayedCopyDigest)
+		copy(dAtA[i:], m.RelayedCopyDigest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RelayedCopyDigest)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x82
+	}
 	if len(m.ChosenOcppVersion) > 0 {
 		i -= len(m.ChosenOcppVersion)
 		copy(dAtA[i:], m.ChosenOcppVersion)
@@ -2697,6 +2718,16 @@ func (m *EndBillingTransaction) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RelayedCopy != nil {
+		size, err := m.RelayedCopy.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
 	}
 	if len(m.TransactionId) > 0 {
 		i -= len(m.TransactionId)
@@ -3611,6 +3642,10 @@ func (m *BillingQueue) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.RelayedCopyDigest)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3835,6 +3870,10 @@ func (m *EndBillingTransaction) SizeVT() (n int) {
 	_ = l
 	l = len(m.TransactionId)
 	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RelayedCopy != nil {
+		l = m.RelayedCopy.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -5616,6 +5655,40 @@ func (m *BillingQueue) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ChosenOcppVersion = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayedCopyDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RelayedCopyDigest = append(m.RelayedCopyDigest[:0], dAtA[iNdEx:postIndex]...)
+			if m.RelayedCopyDigest == nil {
+				m.RelayedCopyDigest = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6726,6 +6799,42 @@ func (m *EndBillingTransaction) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.TransactionId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayedCopy", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RelayedCopy == nil {
+				m.RelayedCopy = &BillingMessage{}
+			}
+			if err := m.RelayedCopy.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
