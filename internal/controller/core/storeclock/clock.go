@@ -19,6 +19,8 @@ type Clock struct {
 	// storeTime was read by the store's leader between confirmedAt and receivedAt. It includes the later corrections.
 	storeTime  unit.StoreTime
 	receivedAt unit.Instant
+	// reachedAt is an instant by which the store's clock had reached storeTime. It is receivedAt except at a site.
+	reachedAt unit.Instant
 	// passedTime is the latest reading since the latest correction.
 	passedTime unit.StoreTime
 
@@ -159,6 +161,7 @@ func (c *Clock) HandleConfirmation(now, startedAt unit.Instant, reading *wire.Cl
 		c.stallSum += stall
 		c.recordPreStall()
 	}
+	c.reachedAt = c.findReachedAt(startedAt, now, storeTime)
 	c.confirmedAt, c.storeTime, c.receivedAt = startedAt, storeTime, now
 }
 

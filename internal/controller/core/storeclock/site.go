@@ -12,8 +12,21 @@ import (
 // ConfirmLocally confirms every instant up to and including now (D6). The clock must be known.
 func (c *Clock) ConfirmLocally(now unit.Instant) {
 	c.localAt = now + 1
-	elapsed := now.Sub(c.receivedAt)
+	elapsed := now.Sub(c.reachedAt)
 	c.passedTime = max(c.passedTime, c.storeTime.Add(elapsed-elapsed/driftDivisor))
+}
+
+// findReachedAt returns the reachedAt of a new confirmation. The last one before an outage may arrive seconds late, which would
+// delay the end of each rule in that outage. So the previous confirmation's bound applies, unless the new reading refutes it.
+func (c *Clock) findReachedAt(startedAt, receivedAt unit.Instant, storeTime unit.StoreTime) unit.Instant {
+	if c.localAt == unit.DistantPast || storeTime < c.storeTime {
+		return receivedAt
+	}
+	advance := storeTime.Sub(c.storeTime)
+	if reachedAt := c.reachedAt.Add(advance + advance/(driftDivisor-1) + clockResolution); reachedAt >= startedAt {
+		return min(reachedAt, receivedAt)
+	}
+	return receivedAt
 }
 
 // AllowOwnAnchors lets leases run from every Status so far (D3). It follows ConfirmLocally.
