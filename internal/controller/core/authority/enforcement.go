@@ -33,6 +33,8 @@ type capState struct {
 type pendingCap struct {
 	counter int32
 	since   unit.Instant
+	// presumedAmps is the counter's presumed sum if that has ended while the cap was pending, and no load has risen since. It is otherwise unit.Unlimited.
+	presumedAmps unit.Amps
 }
 
 // decodeSumCeilings takes one value for each circuit, one for each of its phases, or none.
@@ -213,9 +215,14 @@ func (a *Authority) updatePendingCaps(now unit.Instant) {
 	for _, counters := range [...][]int32{a.policy.TakeChangedCounters(), s.raised[s.checkedCount:]} {
 		for _, counter := range counters {
 			if !s.isPending[counter] && isExceeded(counter) {
-				s.isPending[counter], s.pending = true, append(s.pending, pendingCap{counter, now})
+				s.isPending[counter], s.pending = true, append(s.pending, pendingCap{counter, now, unit.Unlimited})
 			}
 			a.reviewSumCeiling(now, counter)
+		}
+	}
+	for index, p := range s.pending {
+		if p.presumedAmps != unit.Unlimited && slices.Contains(s.raised[s.checkedCount:], p.counter) {
+			s.pending[index].presumedAmps = unit.Unlimited
 		}
 	}
 	s.checkedCount = len(s.raised)
@@ -230,6 +237,11 @@ func (a *Authority) updatePendingCaps(now unit.Instant) {
 		return (c.account.IsEstimate() || c.share == shareUnknown) && c.account.GetExposure() > c.account.GetFallbackExposure()
 	}
 	if s.presumedSums != nil && !slices.ContainsFunc(a.chargers, mayFall) {
+		for index, p := range s.pending {
+			if int(p.counter) < len(s.presumedSums) {
+				s.pending[index].presumedAmps = s.presumedSums[p.counter]
+			}
+		}
 		s.presumedSums, a.writer.hasNewSums = nil, true
 	}
 	if s.presumedSums != nil {
@@ -299,6 +311,19 @@ func (c *Charger) IsUnderPendingSafetyCap() bool {
 		}
 		_, safetyCapAmps := a.policy.GetCaps(counter)
 		return a.NeedsCuts(counter, a.policy.Caps[counter]) && a.exceedsCap(counter, safetyCapAmps)
+	})
+}
+
+// LikelyFitsSafetyCaps reports whether each pending rating and safety cap above the charger still fits its ended presumed sum. Such a cap
+// has waited a whole lease for a silent charger, and most likely holds. So no vehicle is paused to enforce it before a slow charger's cut (P8).
+func (c *Charger) LikelyFitsSafetyCaps() bool {
+	a := c.authority
+	return !slices.ContainsFunc(a.caps.pending, func(p pendingCap) bool {
+		if !slices.Contains(c.config.Counters, p.counter) {
+			return false
+		}
+		_, safetyCapAmps := a.policy.GetCaps(p.counter)
+		return p.presumedAmps > a.policy.SafetyCaps[p.counter] && a.exceedsCap(p.counter, safetyCapAmps)
 	})
 }
 

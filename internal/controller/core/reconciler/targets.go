@@ -194,7 +194,7 @@ func (r *Reconciler) appendLoads(loads []allocation.Load) []allocation.Load {
 		c, account := &r.chargers[index], r.ledger.GetAccount(index)
 		l := allocation.Load{Condition: c.condition, ExposureAmps: account.GetSteppedExposure(), IsRunning: r.isRunning(index), LacksHeadroom: c.lacksHeadroom}
 		if l.NeedsCuts = slices.ContainsFunc(r.layout.Chargers[index].Counters, needsCuts); l.NeedsCuts {
-			l.IsUnderPendingSafetyCap = c.progress.Authority.IsUnderPendingSafetyCap() && !r.isWithinLeaseOverload(index)
+			l.IsUnderPendingSafetyCap = c.progress.Authority.IsUnderPendingSafetyCap() && !c.progress.Authority.LikelyFitsSafetyCaps() && !r.isWithinLeaseOverload(index)
 		}
 		if r.meters.horizon != nil || c.condition == allocation.Silent {
 			l.WorstCaseAmps = r.getWorstCaseExposure(index)
