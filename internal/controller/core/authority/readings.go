@@ -131,8 +131,8 @@ func (c *Charger) GetWorstCaseShare() unit.Amps {
 func (c *Charger) GetKnownShare() unit.Amps {
 	if c.share == shareUnknown {
 		_, fallbackAmps := c.account.GetStanding(unit.DistantPast)
-		// Until a grant is needed, the predecessor's allows more than the reported share.
-		if c.sequence == 0 && !c.ExceedsSafetyCap() {
+		// Until a grant is needed or has a reading to rest on, the predecessor's allows more than the reported share.
+		if c.sequence == 0 && c.authority.readings.lacksReading && !c.ExceedsSafetyCap() {
 			return fallbackAmps
 		}
 		return max(fallbackAmps, min(c.reportedShareAmps, c.account.GetStandingLimit()))
