@@ -276,7 +276,11 @@ func (o *ocpp) readDemand() {
 	o.Demand.IsUnresumable = o.Demand.MaxAmps > 0 && !o.Demand.IsDoubtful && o.isUnresumable()
 	// The charger draws its fallback whatever it is granted, so the rest of its share goes to others.
 	if o.hasUnusableClock() {
-		o.Demand.MaxAmps = min(o.Demand.MaxAmps, config.FallbackAmps)
+		fallbackAmps := config.FallbackAmps
+		if config.HasDynamicFallback {
+			fallbackAmps = max(fallbackAmps, o.Authority.GetFallbackShare())
+		}
+		o.Demand.MaxAmps = min(o.Demand.MaxAmps, fallbackAmps)
 	}
 	o.Demand.MinAmps = min(o.Demand.MinAmps, o.Demand.MaxAmps)
 }
