@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
@@ -62,7 +61,7 @@ type ownedDepot struct {
 	needsStep bool
 	// rootExposureAmps is the ledger's sum after the latest step.
 	rootExposureAmps unit.Amps
-	// backSumMicros is that of the store's clock in the latest confirmation.
+	// backSumMicros is the highest of the clock readings that the reconciler has received.
 	backSumMicros int64
 	// nextReviewAt is when the oracle next asks again about the caps that were reported.
 	nextReviewAt time.Duration
@@ -75,15 +74,27 @@ type ownedDepot struct {
 	overtakenUntil unit.Instant
 }
 
-// countUnreleasedSteps precedes each update that may set the store's clock back. The ledger's sum then rises without a grant, up to what is reserved (S18).
-func (d *ownedDepot) countUnreleasedSteps(now unit.Instant) {
-	snapshot := d.reconciler.Snapshot(now)
-	if snapshot.HasFailed() || snapshot.Layout.Root == layout.NoCircuit {
+// observeStepBack accompanies the delivery of each reading, which may be nil. The first one that shows a step back of the store's clock raises the
+// ledger's sum without a grant, since passed steps are ahead again (S18). The bound is what the oracle has seen granted, not the ledger's own.
+func (c *controller) observeStepBack(depot *ownedDepot, reading *wire.ClockReading) {
+	if reading.GetBackSumMicros() <= depot.backSumMicros {
 		return
 	}
-	for phase := range snapshot.Layout.GetPhases(snapshot.Layout.MaxBaseLoad, snapshot.Layout.Root) {
-		d.rootExposureAmps = max(d.rootExposureAmps, snapshot.Ledger.GetReserved(snapshot.Layout.GetFirstCounter(snapshot.Layout.Root)+int32(phase)))
+	depot.backSumMicros = reading.BackSumMicros
+	var sums circuitAmps
+	for _, d := range c.listAllDevices() {
+		var amps int32
+		for _, entry := range d.observation.states.listSince(c.now - c.oracle.getLongestHold(d)) {
+			amps = max(amps, entry.value.exposureAmps, entry.value.grantedAmps)
+			if entry.value.epoch != uint64(depot.reconciler.GetEpoch()) { // An owner counts a stored ceiling until the device has answered it.
+				amps = max(amps, entry.value.limitCeilingAmps)
+			}
+		}
+		if d.slot.depotID == depot.claim.DepotId || d.slot.isDraining {
+			sums.add(placement{0, 1, d.slot.placement.phaseMask}, amps)
+		}
 	}
+	depot.rootExposureAmps = max(depot.rootExposureAmps, unit.Amps(getRootLoad(0, &sums, &noBaseLoad)))
 }
 
 func (w *world) startController(index int) {
@@ -183,8 +194,6 @@ func (c *controller) handleUpdate(s *session, update *wire.SessionUpdate) {
 		isListed := func(change *wire.DepotUpdate) bool { return change.DepotId == depot.claim.DepotId }
 		if update.Complete && !slices.ContainsFunc(update.Depots, isListed) {
 			c.endEpoch(depot)
-		} else if depot.backSumMicros < c.store.state.GetClockState().GetBackSumMicros() {
-			depot.countUnreleasedSteps(c.readClock())
 		}
 	}
 	c.timeline.RecordAges(s.openedAt, update.RevisionAges)
@@ -192,6 +201,7 @@ func (c *controller) handleUpdate(s *session, update *wire.SessionUpdate) {
 	if len(update.WideUpdates) > 0 {
 		for _, depot := range c.owned {
 			depot.reconciler.HandleUpdate(c.readClock(), &wire.DepotUpdate{}, c.wide)
+			c.observeStepBack(depot, c.wide.GetClock())
 			depot.needsStep = true
 		}
 	}
@@ -202,7 +212,7 @@ func (c *controller) handleUpdate(s *session, update *wire.SessionUpdate) {
 		c.timeline.RecordConfirmation(c.confirmationStarts[number-1], unit.Revision(update.ConfirmedRevision))
 		for _, depot := range c.owned {
 			c.oracle.observeLocalPhases(c, depot)
-			depot.backSumMicros = update.Clock.GetBackSumMicros()
+			c.observeStepBack(depot, update.Clock)
 			depot.isConfirmed, depot.confirmedAt, depot.confirmedRevision = true, max(depot.confirmedAt, c.confirmationTrueStarts[number-1]), update.ConfirmedRevision
 			depot.needsStep = depot.reconciler.HandleConfirmation(c.readClock(), c.confirmationStarts[number-1], update.Clock, time.Duration(update.PendingMicros)*time.Microsecond) || depot.needsStep
 		}
@@ -226,6 +236,8 @@ func (c *controller) applyChange(change *wire.DepotUpdate, wide *policy.WideRule
 			depot.layoutRevision, depot.editedAt = change.Assignment.EditRevision, c.now
 			_, depot.rootExposureAmps = depot.reconciler.GetRootLoad()
 		}
+		c.observeStepBack(depot, change.Clock)
+		c.observeStepBack(depot, wide.GetClock())
 		if claim := depot.reconciler.GetClaim(); claim != depot.claim {
 			depot.claim = claim
 			c.broadcastClaim(claim)
@@ -249,6 +261,7 @@ func (c *controller) applyChange(change *wire.DepotUpdate, wide *policy.WideRule
 	claim := started.GetClaim()
 	_, exposureAmps := started.GetRootLoad()
 	depot = &ownedDepot{claim: claim, layoutRevision: claim.Epoch, reconciler: started, needsStep: true, rootExposureAmps: exposureAmps}
+	depot.backSumMicros = change.Clock.GetBackSumMicros()
 	depot.recordBudgets(change)
 	c.owned = append(c.owned, depot)
 	c.broadcastClaim(claim)
