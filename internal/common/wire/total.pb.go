@@ -119,9 +119,11 @@ type DepotDemand struct {
 	// It is as old as the other fields, while the records of the same write may be newer.
 	EstimatedAmps int32 `protobuf:"varint,13,opt,name=estimated_amps,json=estimatedAmps,proto3" json:"estimated_amps,omitempty"`
 	// Absent unless the depot's charging plan defers current.
-	Undeferred    *UndeferredDemand `protobuf:"bytes,14,opt,name=undeferred,proto3" json:"undeferred,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Undeferred *UndeferredDemand `protobuf:"bytes,14,opt,name=undeferred,proto3" json:"undeferred,omitempty"`
+	// Absent unless lowest_start_amps and highest_start_amps differ.
+	AdmissionOrder *AdmissionOrder `protobuf:"bytes,15,opt,name=admission_order,json=admissionOrder,proto3" json:"admission_order,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DepotDemand) Reset() {
@@ -252,6 +254,68 @@ func (x *DepotDemand) GetUndeferred() *UndeferredDemand {
 	return nil
 }
 
+func (x *DepotDemand) GetAdmissionOrder() *AdmissionOrder {
+	if x != nil {
+		return x.AdmissionOrder
+	}
+	return nil
+}
+
+// AdmissionOrder tells which vehicles a budget below lowest_budget_amps admits.
+type AdmissionOrder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The present base load and the silent chargers, on each of the three phases or on all alike.
+	FixedAmps []int32 `protobuf:"varint,1,rep,packed,name=fixed_amps,json=fixedAmps,proto3" json:"fixed_amps,omitempty"`
+	// Each vehicle's minimum times 8, plus its mask over fixed_amps. The first is admitted first.
+	Vehicles      []uint32 `protobuf:"varint,2,rep,packed,name=vehicles,proto3" json:"vehicles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdmissionOrder) Reset() {
+	*x = AdmissionOrder{}
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdmissionOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdmissionOrder) ProtoMessage() {}
+
+func (x *AdmissionOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdmissionOrder.ProtoReflect.Descriptor instead.
+func (*AdmissionOrder) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AdmissionOrder) GetFixedAmps() []int32 {
+	if x != nil {
+		return x.FixedAmps
+	}
+	return nil
+}
+
+func (x *AdmissionOrder) GetVehicles() []uint32 {
+	if x != nil {
+		return x.Vehicles
+	}
+	return nil
+}
+
 // UndeferredDemand has these fields of a DepotDemand as they would be without the ceilings of a charging plan.
 type UndeferredDemand struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -265,7 +329,7 @@ type UndeferredDemand struct {
 
 func (x *UndeferredDemand) Reset() {
 	*x = UndeferredDemand{}
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[2]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -277,7 +341,7 @@ func (x *UndeferredDemand) String() string {
 func (*UndeferredDemand) ProtoMessage() {}
 
 func (x *UndeferredDemand) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[2]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -290,7 +354,7 @@ func (x *UndeferredDemand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeferredDemand.ProtoReflect.Descriptor instead.
 func (*UndeferredDemand) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{2}
+	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *UndeferredDemand) GetMinimumAmps() int32 {
@@ -347,7 +411,7 @@ type BudgetUsage struct {
 
 func (x *BudgetUsage) Reset() {
 	*x = BudgetUsage{}
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[3]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +423,7 @@ func (x *BudgetUsage) String() string {
 func (*BudgetUsage) ProtoMessage() {}
 
 func (x *BudgetUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[3]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +436,7 @@ func (x *BudgetUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BudgetUsage.ProtoReflect.Descriptor instead.
 func (*BudgetUsage) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{3}
+	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BudgetUsage) GetRuleId() string {
@@ -479,13 +543,16 @@ type Budget struct {
 	UndeferredAmps *int32 `protobuf:"varint,45,opt,name=undeferred_amps,json=undeferredAmps,proto3,oneof" json:"undeferred_amps,omitempty"`
 	// Absent unless reported_version is 0, and the depot's site node may still have an earlier budget.
 	OutdatedReport *OutdatedReport `protobuf:"bytes,46,opt,name=outdated_report,json=outdatedReport,proto3" json:"outdated_report,omitempty"`
+	// The most that the depot draws by the reports of a site node whose delegation has been closed. It is absent
+	// once no charger counts at an unconfirmed ceiling. It may spare a vehicle its pause, and never frees current.
+	ClosedSiteAmps *int32 `protobuf:"varint,47,opt,name=closed_site_amps,json=closedSiteAmps,proto3,oneof" json:"closed_site_amps,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Budget) Reset() {
 	*x = Budget{}
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[4]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +564,7 @@ func (x *Budget) String() string {
 func (*Budget) ProtoMessage() {}
 
 func (x *Budget) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[4]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +577,7 @@ func (x *Budget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Budget.ProtoReflect.Descriptor instead.
 func (*Budget) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{4}
+	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Budget) GetDepotId() string {
@@ -653,6 +720,13 @@ func (x *Budget) GetOutdatedReport() *OutdatedReport {
 	return nil
 }
 
+func (x *Budget) GetClosedSiteAmps() int32 {
+	if x != nil && x.ClosedSiteAmps != nil {
+		return *x.ClosedSiteAmps
+	}
+	return 0
+}
+
 // OutdatedReport bounds the load of a site node that has not heard of an edit, or of a total's new schedule.
 type OutdatedReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -668,7 +742,7 @@ type OutdatedReport struct {
 
 func (x *OutdatedReport) Reset() {
 	*x = OutdatedReport{}
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +754,7 @@ func (x *OutdatedReport) String() string {
 func (*OutdatedReport) ProtoMessage() {}
 
 func (x *OutdatedReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +767,7 @@ func (x *OutdatedReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutdatedReport.ProtoReflect.Descriptor instead.
 func (*OutdatedReport) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{5}
+	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OutdatedReport) GetHeldAmps() int32 {
@@ -729,7 +803,7 @@ type StoredTotals struct {
 
 func (x *StoredTotals) Reset() {
 	*x = StoredTotals{}
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +815,7 @@ func (x *StoredTotals) String() string {
 func (*StoredTotals) ProtoMessage() {}
 
 func (x *StoredTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +828,7 @@ func (x *StoredTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredTotals.ProtoReflect.Descriptor instead.
 func (*StoredTotals) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{6}
+	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoredTotals) GetTotals() []*StoredTotal {
@@ -791,7 +865,7 @@ type StoredTotal struct {
 
 func (x *StoredTotal) Reset() {
 	*x = StoredTotal{}
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +877,7 @@ func (x *StoredTotal) String() string {
 func (*StoredTotal) ProtoMessage() {}
 
 func (x *StoredTotal) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +890,7 @@ func (x *StoredTotal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredTotal.ProtoReflect.Descriptor instead.
 func (*StoredTotal) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{7}
+	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoredTotal) GetRuleId() string {
@@ -857,7 +931,7 @@ type DivisionInterval struct {
 
 func (x *DivisionInterval) Reset() {
 	*x = DivisionInterval{}
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +943,7 @@ func (x *DivisionInterval) String() string {
 func (*DivisionInterval) ProtoMessage() {}
 
 func (x *DivisionInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +956,7 @@ func (x *DivisionInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DivisionInterval.ProtoReflect.Descriptor instead.
 func (*DivisionInterval) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{8}
+	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DivisionInterval) GetStartUnixMicros() int64 {
@@ -928,7 +1002,7 @@ type TotalStatus struct {
 
 func (x *TotalStatus) Reset() {
 	*x = TotalStatus{}
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[9]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1014,7 @@ func (x *TotalStatus) String() string {
 func (*TotalStatus) ProtoMessage() {}
 
 func (x *TotalStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[9]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1027,7 @@ func (x *TotalStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TotalStatus.ProtoReflect.Descriptor instead.
 func (*TotalStatus) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{9}
+	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TotalStatus) GetBudgets() []*Budget {
@@ -985,7 +1059,7 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\fBudgetReport\x125\n" +
 	"\x06demand\x18\x01 \x01(\v2\x1d.ampgrant.wire.v1.DepotDemandR\x06demand\x125\n" +
 	"\x06usages\x18\x02 \x03(\v2\x1d.ampgrant.wire.v1.BudgetUsageR\x06usages\x12#\n" +
-	"\ris_withdrawal\x18\x03 \x01(\bR\fisWithdrawal\"\xe3\x04\n" +
+	"\ris_withdrawal\x18\x03 \x01(\bR\fisWithdrawal\"\xae\x05\n" +
 	"\vDepotDemand\x12!\n" +
 	"\fminimum_amps\x18\x01 \x01(\x05R\vminimumAmps\x12!\n" +
 	"\fvehicle_amps\x18\x02 \x01(\x05R\vvehicleAmps\x12!\n" +
@@ -1005,8 +1079,13 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\x0eestimated_amps\x18\r \x01(\x05R\restimatedAmps\x12B\n" +
 	"\n" +
 	"undeferred\x18\x0e \x01(\v2\".ampgrant.wire.v1.UndeferredDemandR\n" +
-	"undeferredB\r\n" +
-	"\v_fixed_amps\"\xa9\x01\n" +
+	"undeferred\x12I\n" +
+	"\x0fadmission_order\x18\x0f \x01(\v2 .ampgrant.wire.v1.AdmissionOrderR\x0eadmissionOrderB\r\n" +
+	"\v_fixed_amps\"K\n" +
+	"\x0eAdmissionOrder\x12\x1d\n" +
+	"\n" +
+	"fixed_amps\x18\x01 \x03(\x05R\tfixedAmps\x12\x1a\n" +
+	"\bvehicles\x18\x02 \x03(\rR\bvehicles\"\xa9\x01\n" +
 	"\x10UndeferredDemand\x12!\n" +
 	"\fminimum_amps\x18\x01 \x01(\x05R\vminimumAmps\x12!\n" +
 	"\fvehicle_amps\x18\x02 \x01(\x05R\vvehicleAmps\x12!\n" +
@@ -1024,7 +1103,7 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\vis_estimate\x18\b \x01(\bR\n" +
 	"isEstimate\x12\x1d\n" +
 	"\n" +
-	"is_clamped\x18( \x01(\bR\tisClamped\"\x93\x06\n" +
+	"is_clamped\x18( \x01(\bR\tisClamped\"\xd7\x06\n" +
 	"\x06Budget\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x12\n" +
 	"\x04amps\x18\x02 \x01(\x05R\x04amps\x12\x18\n" +
@@ -1049,8 +1128,10 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\vis_unproven\x18, \x01(\bR\n" +
 	"isUnproven\x12,\n" +
 	"\x0fundeferred_amps\x18- \x01(\x05H\x00R\x0eundeferredAmps\x88\x01\x01\x12I\n" +
-	"\x0foutdated_report\x18. \x01(\v2 .ampgrant.wire.v1.OutdatedReportR\x0eoutdatedReportB\x12\n" +
-	"\x10_undeferred_amps\"t\n" +
+	"\x0foutdated_report\x18. \x01(\v2 .ampgrant.wire.v1.OutdatedReportR\x0eoutdatedReport\x12-\n" +
+	"\x10closed_site_amps\x18/ \x01(\x05H\x01R\x0eclosedSiteAmps\x88\x01\x01B\x12\n" +
+	"\x10_undeferred_ampsB\x13\n" +
+	"\x11_closed_site_amps\"t\n" +
 	"\x0eOutdatedReport\x12\x1b\n" +
 	"\theld_amps\x18\x01 \x01(\x05R\bheldAmps\x12\x1d\n" +
 	"\n" +
@@ -1089,33 +1170,35 @@ func file_ampgrant_wire_v1_total_proto_rawDescGZIP() []byte {
 	return file_ampgrant_wire_v1_total_proto_rawDescData
 }
 
-var file_ampgrant_wire_v1_total_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_ampgrant_wire_v1_total_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_ampgrant_wire_v1_total_proto_goTypes = []any{
 	(*BudgetReport)(nil),     // 0: ampgrant.wire.v1.BudgetReport
 	(*DepotDemand)(nil),      // 1: ampgrant.wire.v1.DepotDemand
-	(*UndeferredDemand)(nil), // 2: ampgrant.wire.v1.UndeferredDemand
-	(*BudgetUsage)(nil),      // 3: ampgrant.wire.v1.BudgetUsage
-	(*Budget)(nil),           // 4: ampgrant.wire.v1.Budget
-	(*OutdatedReport)(nil),   // 5: ampgrant.wire.v1.OutdatedReport
-	(*StoredTotals)(nil),     // 6: ampgrant.wire.v1.StoredTotals
-	(*StoredTotal)(nil),      // 7: ampgrant.wire.v1.StoredTotal
-	(*DivisionInterval)(nil), // 8: ampgrant.wire.v1.DivisionInterval
-	(*TotalStatus)(nil),      // 9: ampgrant.wire.v1.TotalStatus
+	(*AdmissionOrder)(nil),   // 2: ampgrant.wire.v1.AdmissionOrder
+	(*UndeferredDemand)(nil), // 3: ampgrant.wire.v1.UndeferredDemand
+	(*BudgetUsage)(nil),      // 4: ampgrant.wire.v1.BudgetUsage
+	(*Budget)(nil),           // 5: ampgrant.wire.v1.Budget
+	(*OutdatedReport)(nil),   // 6: ampgrant.wire.v1.OutdatedReport
+	(*StoredTotals)(nil),     // 7: ampgrant.wire.v1.StoredTotals
+	(*StoredTotal)(nil),      // 8: ampgrant.wire.v1.StoredTotal
+	(*DivisionInterval)(nil), // 9: ampgrant.wire.v1.DivisionInterval
+	(*TotalStatus)(nil),      // 10: ampgrant.wire.v1.TotalStatus
 }
 var file_ampgrant_wire_v1_total_proto_depIdxs = []int32{
 	1, // 0: ampgrant.wire.v1.BudgetReport.demand:type_name -> ampgrant.wire.v1.DepotDemand
-	3, // 1: ampgrant.wire.v1.BudgetReport.usages:type_name -> ampgrant.wire.v1.BudgetUsage
-	2, // 2: ampgrant.wire.v1.DepotDemand.undeferred:type_name -> ampgrant.wire.v1.UndeferredDemand
-	5, // 3: ampgrant.wire.v1.Budget.outdated_report:type_name -> ampgrant.wire.v1.OutdatedReport
-	7, // 4: ampgrant.wire.v1.StoredTotals.totals:type_name -> ampgrant.wire.v1.StoredTotal
-	4, // 5: ampgrant.wire.v1.StoredTotal.budgets:type_name -> ampgrant.wire.v1.Budget
-	8, // 6: ampgrant.wire.v1.StoredTotal.intervals:type_name -> ampgrant.wire.v1.DivisionInterval
-	4, // 7: ampgrant.wire.v1.TotalStatus.budgets:type_name -> ampgrant.wire.v1.Budget
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	4, // 1: ampgrant.wire.v1.BudgetReport.usages:type_name -> ampgrant.wire.v1.BudgetUsage
+	3, // 2: ampgrant.wire.v1.DepotDemand.undeferred:type_name -> ampgrant.wire.v1.UndeferredDemand
+	2, // 3: ampgrant.wire.v1.DepotDemand.admission_order:type_name -> ampgrant.wire.v1.AdmissionOrder
+	6, // 4: ampgrant.wire.v1.Budget.outdated_report:type_name -> ampgrant.wire.v1.OutdatedReport
+	8, // 5: ampgrant.wire.v1.StoredTotals.totals:type_name -> ampgrant.wire.v1.StoredTotal
+	5, // 6: ampgrant.wire.v1.StoredTotal.budgets:type_name -> ampgrant.wire.v1.Budget
+	9, // 7: ampgrant.wire.v1.StoredTotal.intervals:type_name -> ampgrant.wire.v1.DivisionInterval
+	5, // 8: ampgrant.wire.v1.TotalStatus.budgets:type_name -> ampgrant.wire.v1.Budget
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_total_proto_init() }
@@ -1124,14 +1207,14 @@ func file_ampgrant_wire_v1_total_proto_init() {
 		return
 	}
 	file_ampgrant_wire_v1_total_proto_msgTypes[1].OneofWrappers = []any{}
-	file_ampgrant_wire_v1_total_proto_msgTypes[4].OneofWrappers = []any{}
+	file_ampgrant_wire_v1_total_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_total_proto_rawDesc), len(file_ampgrant_wire_v1_total_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
