@@ -8,3 +8,6 @@
 - **Cost:** An arrival in the first moments of a total waits for a division. The fix takes effect at version 6.
 - **Still open:** One of those three schedules remains, with 44 A under 43 A before the total is `enforced`. A depot's share can be above what it draws yet. Only its owner could tell, by granting no increase until the whole total holds.
   That would keep every arrival in the fleet waiting for the slowest charger of any depot, and was not built.
+
+**No fix is possible** for the rest of it. We traced the 86 failures of `TestKnownFaultOfAnIncreaseUnderANewTotal` in 400 schedules. In each, the owner had sent increases under the previous rule version, before its budget arrived.
+Only a confirmation for each increase could exclude that, and a total could still be saved while that confirmation travels. An owner's pause of all increases would come too late in each of those schedules.
