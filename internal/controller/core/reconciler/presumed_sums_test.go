@@ -33,7 +33,7 @@ func newPresumedSumFixture(t *testing.T) *fixture {
 
 func TestEndOfAPresumedSumStopsNoVehicleBesideASlowCharger(t *testing.T) {
 	f := newPresumedSumFixture(t)
-		f.run(20 * time.Second)
+	f.run(20 * time.Second)
 	f.requireLimits(16, 8, 8)
 	require.False(t, f.hasStopped("b"))
 }
