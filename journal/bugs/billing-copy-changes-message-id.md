@@ -7,4 +7,4 @@
 - **Not taken:** Never changing the id, because a CSMS that caches its replies would repeat a passing error. Returning to the original id, because the unanswered attempt may itself have followed an error.
 - **Tests:** `TestAllCopiesThatTheCSMSCarriesOutHaveOneID` runs all 81 sequences of four errors, rejections and lost replies, with and without the outbox.
 - **Cost:** A CSMS that caches an error for such an id never got the message, until [a later fix](billing-cached-error-blocks-outbox.md). The fix takes effect at cluster version 6.
-- **What remains:** If a direct relay loses its reply together with the charger's connection, the outbox knows of no copy. An error for the charger's repetition then still changes the id.
+- **Later:** A direct relay that [loses its reply together with the charger's connection](billing-direct-copies.md) keeps its id too.

@@ -1,4 +1,4 @@
-# Four faults of billing and of OCPP limits that cannot be fixed
+# Six faults of billing and of OCPP limits that cannot be fixed
 
 Each has a row in `docs/known-faults.md` and a test that is expected to fail. The arguments name two situations that look the same to a gateway, and that need opposite actions.
 
@@ -24,6 +24,22 @@ In the first situation some later message must be sent while the first is undeli
 | Rejecting the first message before the probe | Every outage of over a minute would then reject messages, and `billing retry` delivers them out of order too |
 
 The probe directly follows a failure of the first message. So an outage with errors must end within that one round trip of each 30 s. Nothing is lost.
+
+## An outage that ends just before a new id changes the id of a copy
+
+Test: `TestKnownFaultOfAnOutageThatEndsJustBeforeANewID`.
+
+The CSMS has left one attempt unanswered, and has failed on all later ones under that id. Either it repeats its error for this id for ever, or it has the first copy and recovers in the next instant.
+The first needs an attempt under a new id at some time, or the bill never arrives. At that time the second has the same history, and gets the message under two ids.
+Leaving the new id to `billing retry` only moves that instant, and [strands a message that no other follows](billing-cached-error-blocks-outbox.md). Both ids share the part before the first hyphen, and the message is marked.
+
+## A version is chosen before any answer of the CSMS
+
+Test: `TestKnownFaultOfAVersionThatIsChosenBeforeAnyAnswerOfTheCSMS`.
+
+A CSMS that speaks only 1.6 and one that speaks only 2.0.1 refuse a connection in the same way while they are down, so either choice is wrong for one of them.
+Refusing the charger until the CSMS returns leaves it without a limit. Leaving its messages in it does not help, because they are already in the chosen version, and the versions differ too much for a bill to be translated.
+The messages are kept as rejected ones.
 
 ## A 1.6 model with two stack levels loses its last profile after a restore
 

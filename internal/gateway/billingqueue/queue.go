@@ -57,7 +57,7 @@ func (q *Queue) Execute(ctx context.Context, command *wire.BillingCommand) (*wir
 	case *wire.BillingCommand_FinishAttempt:
 		result.Queue, err = q.outbox.FinishAttempt(ctx, claim, operation.FinishAttempt)
 	case *wire.BillingCommand_EndTransaction:
-		result.Queue, err = q.outbox.EndTransaction(ctx, claim, operation.EndTransaction.TransactionId)
+		result.Queue, err = q.outbox.EndTransaction(ctx, claim, operation.EndTransaction)
 	default:
 		panic(fmt.Sprintf("a proxy has sent the operation %T", operation))
 	}

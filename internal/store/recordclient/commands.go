@@ -165,8 +165,7 @@ func (c *Commands) FinishAttempt(ctx context.Context, claim Claim, outcome *wire
 }
 
 // EndTransaction implements Outbox.
-func (c *Commands) EndTransaction(ctx context.Context, claim Claim, transactionID string) (*wire.BillingQueue, error) {
-	request := &wire.EndBillingTransaction{TransactionId: transactionID}
+func (c *Commands) EndTransaction(ctx context.Context, claim Claim, request *wire.EndBillingTransaction) (*wire.BillingQueue, error) {
 	result, err := c.execute(ctx, c.addClaim(claim, &wire.BillingCommand{Operation: &wire.BillingCommand_EndTransaction{EndTransaction: request}}))
 	return result.GetQueue(), err
 }

@@ -78,8 +78,8 @@ type Outbox interface {
 	// FinishAttempt records the outcome of the claim's open attempt, if it has one. It does so even if it returns
 	// ErrFenced, unless the lease has expired. Repeat it after ErrUnavailable, or the message is sent twice.
 	FinishAttempt(ctx context.Context, claim Claim, outcome *wire.FinishBillingAttempt) (*wire.BillingQueue, error)
-	// EndTransaction marks an alias as ended, after the transaction's last message was relayed directly.
-	EndTransaction(ctx context.Context, claim Claim, transactionID string) (*wire.BillingQueue, error)
+	// EndTransaction marks an alias as ended, after the transaction's last message was relayed directly. It also lists a directly relayed copy.
+	EndTransaction(ctx context.Context, claim Claim, request *wire.EndBillingTransaction) (*wire.BillingQueue, error)
 }
 
 // Collections is the record store as a store node uses it. It is safe for concurrent use.

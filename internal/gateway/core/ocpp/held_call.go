@@ -20,6 +20,7 @@ type heldCall struct {
 	// frame and receivedAt are those of its latest repetition.
 	frame          codec.Frame
 	receivedAt     time.Time
+	origin         csms.CallOrigin
 	storageRequest uint64
 	// isDispatched is set once it has been passed to whoever answers it. result is that answer, or nil.
 	isDispatched bool
@@ -38,7 +39,7 @@ func (s *Session) holdRepetition(now time.Time, frame codec.Frame) bool {
 	}
 	held.frame, held.receivedAt, held.hasFailed = frame, now, false
 	if held.isDispatched && held.result == nil {
-		s.dispatchCall(now, frame, false)
+		s.dispatchCall(now, frame, held.origin)
 	}
 	return true
 }
@@ -60,7 +61,7 @@ func (s *Session) passHeldCall(now time.Time, isSuperseded bool) {
 func (s *Session) dispatchHeldCall(now time.Time, held *heldCall) {
 	if !held.isDispatched {
 		held.isDispatched = true
-		s.dispatchCall(now, held.frame, false)
+		s.dispatchCall(now, held.frame, held.origin)
 	}
 }
 

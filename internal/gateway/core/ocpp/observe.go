@@ -37,12 +37,12 @@ func (s *Session) handleCall(now time.Time, frame codec.Frame) (isQueuedBilling 
 	isBilling := csms.IsBilling(s.config.Version, frame)
 	message, values := s.decodeMessage(now, frame, isBilling)
 	isQueuedBilling = isBilling && message.IsQueued
-	isTriggered := !message.IsQueued && s.isTriggeredSample(now, frame)
+	origin := csms.CallOrigin{IsTriggered: !message.IsQueued && s.isTriggeredSample(now, frame), MayPrecedeConnection: s.mayPrecedeConnection(now, message)}
 	s.backlog.recordCall(now, isQueuedBilling)
 	if s.holdRepetition(now, frame) {
 		return isQueuedBilling
 	}
-	isRepeatable := csms.IsTransactional(frame) && !isTriggered
+	isRepeatable := csms.IsTransactional(frame) && !origin.IsTriggered
 	s.passHeldCall(now, isRepeatable)
 	if s.proxy == nil || !s.proxy.IsRepetition(frame) {
 		s.observeCall(now, frame.Action, message, values)
@@ -50,17 +50,23 @@ func (s *Session) handleCall(now time.Time, frame codec.Frame) (isQueuedBilling 
 		s.scheduleUnsetClockCheck(now)
 		s.isStatusDue = s.isStatusDue || !isQueuedBilling && isObserved(frame.Action)
 		if needsStorage && isRepeatable && !s.config.IsExperiment {
-			s.held = &heldCall{frame: frame, receivedAt: now}
+			s.held = &heldCall{frame: frame, origin: origin, receivedAt: now}
 			return isQueuedBilling
 		}
 	}
-	s.dispatchCall(now, frame, isTriggered)
+	s.dispatchCall(now, frame, origin)
 	return isQueuedBilling
 }
 
-func (s *Session) dispatchCall(now time.Time, frame codec.Frame, isTriggered bool) {
+// mayPrecedeConnection is false only for a message with the present time, once the connection is older than the error of that time.
+func (s *Session) mayPrecedeConnection(now time.Time, message connector.Message) bool {
+	isLive := !message.IsQueued && s.clock.correctTimestamp(now, message.WrittenAt).Sub(now).Abs() <= metering.MaxSampleAge
+	return !isLive || now.Sub(s.openedAt) <= 2*metering.MaxSampleAge
+}
+
+func (s *Session) dispatchCall(now time.Time, frame codec.Frame, origin csms.CallOrigin) {
 	if s.proxy != nil && !codec.AnswersProfileQuery(frame) {
-		s.proxy.HandleCall(now, frame, isTriggered)
+		s.proxy.HandleCall(now, frame, origin)
 	} else {
 		s.replyToCharger(now, frame.Action, s.config.Version.NewStandaloneReply(frame))
 	}

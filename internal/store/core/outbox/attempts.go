@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"strings"
@@ -60,6 +61,7 @@ func (t *transaction) finishAttempt(request *wire.FinishBillingAttempt) {
 	t.queue.ErrorDescription = cmp.Or(errorDescription, errorCode, t.queue.ErrorDescription)
 	switch request.Outcome {
 	case wire.FinishBillingAttempt_OUTCOME_DELIVERED:
+		message.IsPossiblyDuplicated = message.IsPossiblyDuplicated || message.IsIDProbe(message.FailureCount)
 		t.finishMessage(message, request.Authorization)
 		t.recordDelivery(message, request.UpstreamTransactionId)
 	case wire.FinishBillingAttempt_OUTCOME_REJECTED:
@@ -89,10 +91,24 @@ func (t *transaction) recordDelivery(message *wire.BillingMessage, upstreamTrans
 	t.completeMessage(message, t.totals)
 	t.releaseMessage(message)
 	if message.IsPossiblyDuplicated {
-		t.totals.PossiblyDuplicatedCount++
-		message.Payload = nil
-		t.appendToLog(duplicateTable, t.totals.PossiblyDuplicatedCount, RetainedDuplicateCount, message)
+		t.listDuplicate(message)
 	}
+}
+
+// recordRelayedCopy takes a message that the outbox has never held, or nil.
+func (t *transaction) recordRelayedCopy(given *wire.BillingMessage) {
+	if given == nil || bytes.Equal(given.Digest, t.queue.RelayedCopyDigest) || migrate.NoUnansweredMessageIDs.AppliesTo(t.environment.FormatVersion) {
+		return
+	}
+	message := t.newMessage(given)
+	message.IsPossiblyDuplicated, message.FinishedUnixMicros, t.queue.RelayedCopyDigest = true, t.environment.UnixMicros, given.Digest
+	t.listDuplicate(message)
+}
+
+func (t *transaction) listDuplicate(message *wire.BillingMessage) {
+	t.totals.PossiblyDuplicatedCount++
+	message.Payload = nil
+	t.appendToLog(duplicateTable, t.totals.PossiblyDuplicatedCount, RetainedDuplicateCount, message)
 }
 
 func truncateText(text string, maxBytes int) string {

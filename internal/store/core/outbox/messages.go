@@ -70,19 +70,26 @@ func (t *transaction) requireSpace(sizeBytes uint64) bool {
 	return false
 }
 
-func (t *transaction) appendMessage(given *wire.BillingMessage, wasSent bool) (sequence uint64) {
+// newMessage takes the fields that a gateway may set, and adds the next sequence.
+func (t *transaction) newMessage(given *wire.BillingMessage) *wire.BillingMessage {
 	t.totals.LastSequence++
-	t.totals.AppendedCount++
 	message := &wire.BillingMessage{
 		OcppVersion: given.OcppVersion, Action: given.Action, MessageId: given.MessageId, Payload: given.Payload,
 		ReceivedUnixMicros: given.ReceivedUnixMicros, Digest: given.Digest, TransactionId: given.TransactionId,
 		AssignsTransactionId: given.AssignsTransactionId, EndsTransaction: given.EndsTransaction,
-		IsPossiblyDuplicated: given.IsPossiblyDuplicated || wasSent,
+		IsPossiblyDuplicated: given.IsPossiblyDuplicated,
 		Sequence:             t.totals.LastSequence, ChargerId: t.queue.ChargerId,
 	}
 	if !migrate.NoUnansweredMessageIDs.AppliesTo(t.environment.FormatVersion) {
 		message.UnansweredMessageId = given.UnansweredMessageId
 	}
+	return message
+}
+
+func (t *transaction) appendMessage(given *wire.BillingMessage, wasSent bool) (sequence uint64) {
+	t.totals.AppendedCount++
+	message := t.newMessage(given)
+	message.IsPossiblyDuplicated = message.IsPossiblyDuplicated || wasSent
 	t.referenceAlias(message)
 	t.addPending(message)
 	t.writeValue(digestTable.buildKey(message.ChargerId, message.Digest), &wire.BillingMessage{Sequence: message.Sequence, TransactionId: message.TransactionId})

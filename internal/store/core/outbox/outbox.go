@@ -88,6 +88,7 @@ func (t *transaction) applyCommand(command *wire.BillingCommand) {
 		if t.requireHolder(claim) {
 			t.endTransaction(operation.EndTransaction.TransactionId)
 			t.deleteRefusal(operation.EndTransaction.TransactionId)
+			t.recordRelayedCopy(operation.EndTransaction.RelayedCopy)
 		}
 	case *wire.BillingCommand_ImportMessages:
 		t.importMessages(operation.ImportMessages)

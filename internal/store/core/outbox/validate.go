@@ -36,6 +36,11 @@ func Validate(command *wire.BillingCommand) error {
 		}
 		return validateIdentifier("upstream_transaction_id", operation.FinishAttempt.UpstreamTransactionId)
 	case *wire.BillingCommand_EndTransaction:
+		if copied := operation.EndTransaction.GetRelayedCopy(); copied != nil {
+			if err := validateMessage(copied); err != nil {
+				return fmt.Errorf("relayed_copy: %w", err)
+			}
+		}
 		return validateIdentifier("transaction_id", operation.EndTransaction.GetTransactionId())
 	case *wire.BillingCommand_ImportMessages:
 		return validateImport(operation.ImportMessages)

@@ -39,5 +39,11 @@ func TestRefusalsVersionsAndUnansweredIDsAreStoredOnlyAfterTheFinalization(t *te
 			require.Equal(t, isStored, message.UnansweredMessageId != "")
 			require.Equal(t, isStored, len(queue.RefusedTransactionIds) == 1)
 		}
+		for range 2 {
+			applyCommand(&wire.BillingCommand{Operation: &wire.BillingCommand_EndTransaction{EndTransaction: &wire.EndBillingTransaction{RelayedCopy: buildMessage("copy")}}})
+		}
+		page, err := outbox.ReadPage(store, &wire.BillingQuery{Kind: wire.BillingQuery_KIND_DUPLICATES, Limit: 10})
+		require.NoError(t, err)
+		require.Len(t, page.Messages, map[bool]int{false: 2, true: 3}[isStored])
 	}
 }

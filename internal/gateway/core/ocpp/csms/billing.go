@@ -128,8 +128,8 @@ func (e *entry) isRepeatedBy(frame codec.Frame) bool {
 	return e.state == entryFailed && e.message.Action == frame.Action && bytes.Equal(e.message.Payload, frame.Payload)
 }
 
-func (p *Proxy) addEntry(now time.Time, frame codec.Frame, isMalformed, isTriggered bool) {
-	q := &p.billing
+func (p *Proxy) addEntry(now time.Time, frame codec.Frame, isMalformed bool, origin CallOrigin) {
+	q, isTriggered := &p.billing, origin.IsTriggered
 	message, notificationDigest := p.newMessage(now, frame)
 	if q.lastDigest == string(message.Digest) {
 		p.reply(frame.Action, codec.NewResult(frame.ID, jsontext.Value(q.lastResult)))
@@ -146,6 +146,11 @@ func (p *Proxy) addEntry(now time.Time, frame codec.Frame, isMalformed, isTrigge
 		if e.state == entryFailed && !e.isTriggered && IsTransactional(frame) && !isTriggered {
 			e.state, q.hasDropped = entryDropped, q.hasDropped || e.isTransactional
 		}
+	}
+	// An earlier connection may have relayed it under this id. Only one of the same gateway can tell.
+	message.IsPossiblyDuplicated = p.config.History.unansweredDigest == string(message.Digest)
+	if message.IsPossiblyDuplicated || origin.MayPrecedeConnection && !isTriggered && (notificationDigest == "" || notificationDigest == string(message.Digest)) {
+		message.UnansweredMessageId = message.MessageId
 	}
 	q.entries = append(q.entries, &entry{
 		message: message, replyID: frame.ID, receivedAt: now, notificationDigest: notificationDigest,
@@ -246,7 +251,6 @@ func (p *Proxy) selectEntry(now time.Time) *entry {
 }
 
 func (p *Proxy) sendEntry(now time.Time, e *entry) {
-	e.message.IsPossiblyDuplicated = e.message.IsPossiblyDuplicated || e.sent != nil && e.sent.outcome.Outcome == outcomeNoReply
 	message := e.message.CloneVT()
 	// Only the outbox makes ID probes, because it marks the message.
 	if message.Alias = p.outbox.findAlias(message.TransactionId); message.UnansweredMessageId == "" {
@@ -267,7 +271,7 @@ func (p *Proxy) finishEntry(now time.Time, e *entry, reply *codec.Frame) {
 		if e.needsOutbox, e.retryAt = true, now.Add(ErrorDelay); reply != nil {
 			e.errorCount++
 		} else {
-			e.message.UnansweredMessageId = e.sent.message.GetAttemptID()
+			e.message.UnansweredMessageId, e.message.IsPossiblyDuplicated = e.sent.message.GetAttemptID(), true
 		}
 		return
 	}
@@ -302,12 +306,15 @@ func (p *Proxy) answerEntry(e *entry, result jsontext.Value) {
 	e.state, e.isTriggered = entryAnswered, false
 }
 
-// finishAppend answers in place of the CSMS, because the outbox has the first entry under receipt.
-func (p *Proxy) finishAppend(now time.Time, e *entry, receipt *wire.BillingReceipt) {
+// finishAppend answers in place of the CSMS, because the outbox has the first entry.
+func (p *Proxy) finishAppend(now time.Time, e *entry, stored *wire.BillingResult) {
+	if e.isMalformed && stored.Sequence != 0 {
+		p.delivery.malformedSequences = append(p.delivery.malformedSequences, stored.Sequence)
+	}
 	result := codec.EmptyPayload
 	if frame := getFrame(e.message); codec.NeedsAuthorization(frame) {
 		// The expiry keeps the unchecked id tag out of the charger's authorization cache.
-		result = codec.Version(e.message.OcppVersion).EncodeAuthorization("Accepted", now, receipt.GetTransactionId())
+		result = codec.Version(e.message.OcppVersion).EncodeAuthorization("Accepted", now, stored.Receipt.GetTransactionId())
 	}
 	p.answerEntry(e, result)
 	if p.removeEntry(e); e.sent != nil {

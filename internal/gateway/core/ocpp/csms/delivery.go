@@ -106,6 +106,9 @@ type delivery struct {
 	// dialFailureCount counts the attempts in a row that have had no connection.
 	dialFailureCount int
 	failing          failingMessage
+	// malformedSequences are those of the appended messages whose payloads are not JSON. isRejecting is set if the latest attempt was requested for the first.
+	malformedSequences []uint64
+	isRejecting        bool
 	// The CSMS has accepted the probe with provenSequence at provenAt.
 	provenSequence uint64
 	provenAt       time.Time
@@ -142,6 +145,33 @@ func (p *Proxy) isAttemptDue(now time.Time) bool {
 	return d.retryAt.IsZero() || p.timer.IsDue(now, d.retryAt)
 }
 
+// isRejectionDue does not wait for the CSMS, because a gateway of cluster version 5 would send it a malformed message that is still pending.
+func (p *Proxy) isRejectionDue() bool {
+	d := &p.delivery
+	return len(d.malformedSequences) > 0 && d.attempt == nil && len(d.early) == 0 && !p.outbox.hasForeignAttempt()
+}
+
+// beginRejection takes the message that the outbox has selected for isRejectionDue, or nil. It is another if the malformed one is no longer pending.
+func (p *Proxy) beginRejection(message *wire.BillingMessage) {
+	d := &p.delivery
+	if message == nil || message.Sequence >= d.malformedSequences[0] {
+		d.malformedSequences = d.malformedSequences[1:]
+	}
+	if message == nil {
+		return
+	}
+	outcome := &wire.FinishBillingAttempt{Outcome: outcomeNotSent}
+	if !codec.IsPayload(message.Payload) {
+		outcome = newMalformedOutcome()
+	}
+	outcome.Sequence = message.Sequence
+	d.attempt = &attempt{message: message, outcome: outcome}
+}
+
+func newMalformedOutcome() *wire.FinishBillingAttempt {
+	return &wire.FinishBillingAttempt{Outcome: outcomeRejected, ErrorCode: "MalformedPayload", ErrorDescription: "the payload is not a JSON object"}
+}
+
 // beginAttempt takes the message that the outbox has selected, or nil.
 func (p *Proxy) beginAttempt(now time.Time, message *wire.BillingMessage) {
 	d, f := &p.delivery, &p.delivery.failing
@@ -166,7 +196,7 @@ func (p *Proxy) beginAttempt(now time.Time, message *wire.BillingMessage) {
 			p.concludeAttempt(now, a.sent.outcome)
 		}
 	case !codec.IsPayload(message.Payload):
-		p.concludeAttempt(now, &wire.FinishBillingAttempt{Outcome: outcomeRejected, ErrorCode: "MalformedPayload", ErrorDescription: "the payload is not a JSON object"})
+		p.concludeAttempt(now, newMalformedOutcome())
 	case a.isProbe && (lacksID || !f.isRepeatingProbe && getKind(message) == f.failedKind):
 		a.outcome = &wire.FinishBillingAttempt{Sequence: message.Sequence, Outcome: outcomeNotSent}
 		f.probeAfter, f.isRepeatingProbe = max(f.probeAfter, message.Sequence), false

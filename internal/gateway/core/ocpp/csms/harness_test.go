@@ -103,7 +103,7 @@ func (g *gateway) kill() {
 // send returns the message id.
 func (w *world) send(g *gateway, action, payload string) string {
 	w.callCount++
-	g.HandleCall(w.now, codec.Frame{Type: codec.TypeCall, ID: fmt.Sprint(w.callCount), Action: action, Payload: []byte(payload)}, false)
+	g.HandleCall(w.now, codec.Frame{Type: codec.TypeCall, ID: fmt.Sprint(w.callCount), Action: action, Payload: []byte(payload)}, csms.CallOrigin{})
 	w.step(g)
 	return fmt.Sprint(w.callCount)
 }

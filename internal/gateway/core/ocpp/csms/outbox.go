@@ -36,6 +36,8 @@ type outbox struct {
 	retryAt time.Time
 	// endedIDs are the aliases and refusals that a direct relay has ended.
 	endedIDs []string
+	// relayedCopies are the directly relayed messages that it has yet to list as possibly duplicated, without their payloads.
+	relayedCopies []*wire.BillingMessage
 }
 
 func (o *outbox) setQueue(queue *wire.BillingQueue) {
@@ -72,6 +74,11 @@ func (o *outbox) recordRelay(sent *transmission) {
 	id := sent.message.TransactionId
 	if sent.message.EndsTransaction && o.findAlias(id) != nil || sent.endsRefusal() && slices.Contains(o.queue.GetRefusedTransactionIds(), id) {
 		o.endedIDs = append(o.endedIDs, id)
+	}
+	if sent.message.IsPossiblyDuplicated {
+		copied := sent.message.CloneVT()
+		copied.Payload = nil
+		o.relayedCopies = append(o.relayedCopies, copied)
 	}
 }
 
@@ -123,13 +130,19 @@ func (p *Proxy) sendNextCommand(now time.Time) {
 		command.Operation, o.needsClaim = &wire.BillingCommand_ClaimQueue{ClaimQueue: &wire.ClaimBillingQueue{}}, false
 	case o.queue == nil:
 		return
+	case p.isRejectionDue():
+		command.Operation = &wire.BillingCommand_BeginAttempt{BeginAttempt: &wire.BeginBillingAttempt{AfterSequence: p.delivery.malformedSequences[0] - 1}}
+		p.delivery.isRejecting = true
 	case len(entries) > 0 && entries[0].needsOutbox:
 		e := entries[0]
 		command.Operation = &wire.BillingCommand_AppendMessage{AppendMessage: e.newAppend()}
 		o.appended, e.appendCount = e, e.appendCount+1
 	case len(o.endedIDs) > 0:
 		command.Operation = &wire.BillingCommand_EndTransaction{EndTransaction: &wire.EndBillingTransaction{TransactionId: o.endedIDs[0]}}
+	case len(o.relayedCopies) > 0:
+		command.Operation = &wire.BillingCommand_EndTransaction{EndTransaction: &wire.EndBillingTransaction{RelayedCopy: o.relayedCopies[0]}}
 	case p.isAttemptDue(now):
+		p.delivery.isRejecting = false
 		command.Operation = &wire.BillingCommand_BeginAttempt{BeginAttempt: &wire.BeginBillingAttempt{AfterSequence: p.delivery.getCursor()}}
 	default:
 		return
@@ -159,9 +172,13 @@ func (p *Proxy) HandleCommandResult(now time.Time, result *wire.BillingResult, e
 		o.queue, o.needsClaim = nil, true
 	case err != nil:
 	case appended != nil:
-		p.finishAppend(now, appended, result.Receipt)
+		p.finishAppend(now, appended, result)
+	case command.GetEndTransaction().GetRelayedCopy() != nil:
+		o.relayedCopies = o.relayedCopies[1:]
 	case command.GetEndTransaction() != nil:
 		o.endedIDs = o.endedIDs[1:]
+	case command.GetBeginAttempt() != nil && p.delivery.isRejecting:
+		p.beginRejection(result.Message)
 	case command.GetBeginAttempt() != nil:
 		p.beginAttempt(now, result.Message)
 	case command.GetFinishAttempt() != nil:

@@ -53,8 +53,12 @@ type Config struct {
 type History struct {
 	// lastResult answers a repetition of the billing message with lastDigest, whose result may have missed the charger.
 	lastDigest, lastResult string
+	// unansweredDigest is that of the latest direct relay without a result, or empty.
+	unansweredDigest string
 	// dropped is nil unless the charger has given up messages that neither the CSMS nor the outbox could take.
 	dropped *[]*entry
+	// relayedCopies is nil unless the outbox has yet to list some.
+	relayedCopies *[]*wire.BillingMessage
 }
 
 // Conditions is what the session knows of the charger.
@@ -121,6 +125,9 @@ type Proxy struct {
 func NewProxy(config Config) *Proxy {
 	p := &Proxy{config: config, link: link{version: config.Version}, outbox: outbox{needsClaim: true}}
 	p.billing.lastDigest, p.billing.lastResult = config.History.lastDigest, config.History.lastResult
+	if copies := config.History.relayedCopies; copies != nil {
+		p.outbox.relayedCopies = slices.Clone(*copies)
+	}
 	if dropped := config.History.dropped; dropped != nil {
 		for _, earlier := range *dropped {
 			p.billing.entries = append(p.billing.entries, &entry{
@@ -138,13 +145,21 @@ func NewForwarder(queue *wire.BillingQueue) *Proxy {
 	return p
 }
 
-// HandleCall takes a CALL of the charger, whose payload may not be JSON. isTriggered is set for a sample that the charger may not repeat.
-func (p *Proxy) HandleCall(now time.Time, frame codec.Frame, isTriggered bool) {
+// CallOrigin is what the session knows of a call of the charger.
+type CallOrigin struct {
+	// IsTriggered is set for a sample that the charger may not repeat.
+	IsTriggered bool
+	// MayPrecedeConnection is set unless its timestamp shows that no earlier connection can have carried it.
+	MayPrecedeConnection bool
+}
+
+// HandleCall takes a CALL of the charger, whose payload may not be JSON.
+func (p *Proxy) HandleCall(now time.Time, frame codec.Frame, origin CallOrigin) {
 	p.outbox.renewClaim()
 	// A CSMS may ask for reports before it accepts a boot, and takes nothing from the outbox until then.
 	switch isMalformed := !codec.IsPayload(frame.Payload); {
 	case IsBilling(p.config.Version, frame) && (isMalformed || p.isRegistered() || IsTransactional(frame)):
-		p.addEntry(now, frame, isMalformed, isTriggered)
+		p.addEntry(now, frame, isMalformed, origin)
 	case isMalformed: // No CSMS could read it, and an error would make the charger repeat it.
 		p.reply(frame.Action, p.config.Version.NewStandaloneReply(frame))
 	default:
@@ -178,9 +193,17 @@ func (p *Proxy) Detach() {
 // GetHistory returns Config.History for the charger's next connection.
 func (p *Proxy) GetHistory() History {
 	history := History{lastDigest: p.billing.lastDigest, lastResult: p.billing.lastResult}
+	for _, e := range p.billing.entries {
+		if e.state != entryAnswered && (e.message.IsPossiblyDuplicated || e.sent != nil && e.sent.outcome == nil) {
+			history.unansweredDigest = string(e.message.Digest)
+		}
+	}
 	dropped := slices.DeleteFunc(slices.Clone(p.billing.entries), func(e *entry) bool { return e.state != entryDropped })
 	if len(dropped) > 0 {
 		history.dropped = &dropped
+	}
+	if len(p.outbox.relayedCopies) > 0 {
+		history.relayedCopies = new(slices.Clone(p.outbox.relayedCopies))
 	}
 	return history
 }

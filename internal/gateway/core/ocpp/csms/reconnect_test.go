@@ -227,53 +227,22 @@ func TestNotificationsThatHaveHadErrorsNeverCloseTheConnection(t *testing.T) {
 	require.JSONEq(t, `{"timestamp":"2-127"}`, string(w.accepted[len(w.accepted)-1].Payload))
 }
 
-func TestKnownFaultOfAnErrorForARepetitionByTheCharger(t *testing.T) {
-	w := newWorld(t)
-	w.replyDelay = time.Second
-	g := w.connect(codec.Version16)
-	w.send(g, "StopTransaction", `{"transactionId":5}`)
-	g.kill()
-	w.reactOnce("InternalError")
-	w.stop(w.connect(codec.Version16), "5")
-	w.advance(time.Minute)
-	require.Len(t, w.accepted, 2)
-	var failure error
-	if w.accepted[0].ID != w.accepted[1].ID {
-		failure = fmt.Errorf("the copies have the ids %s and %s", w.accepted[0].ID, w.accepted[1].ID)
-	}
-	knownbug.ExpectFailure(t, "an error changes the id of a charger's repetition", "the copies have the ids", failure)
-}
-
-func TestKnownFaultOfACopyThatIsRelayedWhileTheOutboxIsUnreachable(t *testing.T) {
-	w := newWorld(t)
-	g := w.connect(codec.Version16)
-	w.store.SetFault(recordtest.Unreachable)
-	w.reactOnce(closesConnection)
-	w.send(g, "StopTransaction", `{"transactionId":5}`)
-	w.advance(10 * time.Second)
-	w.store.SetFault(recordtest.NoFault)
-	w.advance(time.Minute)
-	require.Len(t, w.accepted, 2)
-	require.Equal(t, w.accepted[0].ID, w.accepted[1].ID)
-	var failure error
-	if count := w.countMessages(duplicates); count != 1 {
-		failure = fmt.Errorf("the outbox has marked %d messages", count)
-	}
-	knownbug.ExpectFailure(t, "a directly relayed copy is not marked", "has marked 0 messages", failure)
-}
-
 // A gateway of cluster version 5 sends each pending message without checking its payload.
-func TestKnownFaultOfAMalformedMessageThatIsPending(t *testing.T) {
-	w := newWorld(t)
-	w.isDown = true
-	g := w.connect(codec.Version16)
-	g.HandleCall(w.now, codec.Frame{Type: codec.TypeCall, ID: "a", Action: "StopTransaction", Payload: []byte(`{"transactionId":5,`)}, false)
-	w.advance(10 * time.Second)
-	var failure error
-	for _, message := range w.store.ListMessages(pending) {
-		if !codec.IsPayload(message.Payload) {
-			failure = fmt.Errorf("the pending payload %s is not JSON", message.Payload)
+func TestMalformedMessageIsRejectedWithoutTheCSMS(t *testing.T) {
+	for earlierCount := range 3 {
+		w := newWorld(t)
+		w.isDown = true
+		g := w.connect(codec.Version16)
+		for index := range earlierCount {
+			w.sample(g, "5", index)
 		}
+		w.requireResult(g, "StopTransaction", `{"transactionId":5,`)
+		w.stop(g, "6")
+		require.Equal(t, earlierCount+1, w.countMessages(pending))
+		require.Equal(t, "MalformedPayload", w.store.ListMessages(rejected)[0].ErrorCode)
+		w.isDown = false
+		w.advance(5 * time.Second)
+		require.Len(t, w.received, earlierCount+1)
+		require.Equal(t, `{"transactionId":6}`, string(w.received[earlierCount].Payload))
 	}
-	knownbug.ExpectFailure(t, "an earlier gateway can relay a malformed message", "is not JSON", failure)
 }
