@@ -69,7 +69,8 @@ That is not so for a start, whose horizon lasts only 5 s, nor for an edit or a b
 | 1 of edits | P1 | A vehicle's settle time grows with the edit that states it, and the owner releases its current before it has that edit |
 | 1 of sites | history | A cap starts while the site's updates are 3 s late, and 1.4 s of its excess is missing |
 
-In each, an update that nothing may overtake was waiting, so a blocked path should give the same. That was not shown by a run. Treating a confirmation of over 2 s as a gap did not fix the last.
+The first two were errors of the check, which took each rise of the ledger's sum for a grant. Their seeds (28, 2600 and 2752 at d60cb305) pass with only its correction, 5eec6ec2. The edit is [fixed](bugs/late-settle-time-edit.md).
+Treating a confirmation of over 2 s as a gap did not fix the last.
 
 ## Very many rules in one depot
 

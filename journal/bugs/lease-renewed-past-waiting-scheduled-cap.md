@@ -10,3 +10,4 @@
 Sending the earliest start ahead, and stopping the confirmations only one lease before it, would avoid that. It is not built.
 
 **Tests.** `TestNoLeaseIsRenewedPastTheStartOfAWaitingSafetyCap` and `TestNoScheduledCapMayBeOvertaken`.
+In the simulation, `TestNoLeaseOutlastsAHeldScheduledCap` catches the removal of either half of the fix within two schedules.

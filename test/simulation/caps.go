@@ -35,7 +35,9 @@ type capacity struct {
 	depotID, circuitID string
 	// minEpoch excludes the reports of owners that cannot know savedAmps.
 	minEpoch uint64
-	excess   *excess
+	// savedAt is when a scheduled rule came to apply to this scope.
+	savedAt time.Duration
+	excess  *excess
 }
 
 func (c *capacity) getDepotIndex() int {
@@ -87,6 +89,7 @@ func (o *oracle) updateCaps(revision uint64) {
 				continue
 			}
 			c.inherit(&old.promise)
+			c.savedAt = old.savedAt
 			hasSameIDs := c.depotID == old.depotID && c.circuitID == old.circuitID
 			if hasSameIDs && (c.rule != nil || c.savedAmps == old.savedAmps) {
 				c.minEpoch = old.minEpoch
@@ -184,7 +187,7 @@ func (o *oracle) newRuleCap(rule *wire.Rule, depotID string, revision uint64) *c
 	if rule.MaxAmps == nil {
 		return nil
 	}
-	c := &capacity{promise: promise{name: "rule " + rule.Id, rule: rule, savedAmps: *rule.MaxAmps, enforcedAmps: unlimitedAmps}}
+	c := &capacity{promise: promise{name: "rule " + rule.Id, rule: rule, savedAmps: *rule.MaxAmps, enforcedAmps: unlimitedAmps}, savedAt: o.now}
 	if rule.Scope.Charger != "" {
 		c.slot = o.site.getSlot(rule.Scope.Charger)
 		return c

@@ -87,7 +87,8 @@
 // cut off or draining. A takeover follows, or the restore of an earlier or later backup with the documented
 // steps. These schedules check P1 and P3, by the true wires and by what each profile really allows.
 // An edit that corrects a wrong description ends the earlier reports, and each later one must be true. After a restore,
-// reports count once the former owners have sent their lost epochs, as in an api node.
+// reports count once the former owners have sent their lost epochs, as in an api node. TestLateEditSchedules also holds each
+// edit back from the owners while the load changes, and each report of an owner that has the edit must be true.
 //
 // -mutations removes one clause of a safety rule at a time, and each must cause a violation in a schedule
 // that the unchanged code passes. A clause that random faults rarely need gets a sequence of its own in races.go.

@@ -236,7 +236,7 @@ func (w *world) changeLease(target *slot) {
 
 func (w *world) correctSettleTime(target *slot) {
 	if w.editConfig(target, func(config *wire.Charger) { config.SettleSeconds = int32(raisedSettle.Seconds()) }) {
-		target.settle, w.settleRaisedAt = raisedSettle, w.now
+		target.settle, w.hasRaisedSettle = raisedSettle, true
 		w.correctStations(true, target, func(s *station) { s.charger.Config.VehicleLag = raisedSettle * 98 / 100 })
 	}
 }

@@ -81,8 +81,8 @@ func (o *oracle) withdrawAllReports() {
 // observeRepeatedEdits runs when the topology describes the installation again.
 func (o *oracle) observeRepeatedEdits() {
 	o.reportsOutdatedAt = o.now
-	if o.settleRaisedAt != 0 {
-		o.settleRaisedAt = o.now
+	if o.hasRaisedSettle {
+		o.misdescribedUntil = o.now + raisedSettle + time.Second
 	}
 }
 
@@ -90,7 +90,7 @@ func (o *oracle) observeRepeatedEdits() {
 // again. Their vehicles may never have reached 0 A, which is when all others move.
 func (w *world) followUnsettledDrains() {
 	for _, d := range w.listAllDevices() {
-		if d.slot.settle == raisedSettle && w.settleRaisedAt != 0 && d.isActive() && d.observation.placement != d.slot.placement {
+		if d.slot.settle == raisedSettle && w.hasRaisedSettle && d.isActive() && d.observation.placement != d.slot.placement {
 			d.observation.placement = d.slot.placement
 			w.observeCorrection()
 		}
@@ -107,9 +107,7 @@ func (w *world) followDrainAfterRestore(d *device) {
 
 // isMisdescribed reports whether the store lacks a fact on which P1 depends, so that no new report counts.
 func (o *oracle) isMisdescribed() bool {
-	// A vehicle may still be following a cut that its owner released by the former settle time.
-	isSettling := o.settleRaisedAt != 0 && o.now < o.settleRaisedAt+raisedSettle+time.Second
-	return o.hasLostEdits || isSettling
+	return o.hasLostEdits || o.now < o.misdescribedUntil
 }
 
 // checkTrueLoad is checkSafety for an edit schedule.

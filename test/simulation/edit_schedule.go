@@ -84,10 +84,11 @@ type editedSite struct {
 	// repeatedWiring is nil, or that of the latest edit that has been repeated.
 	repeatedWiring *wiring
 	// hasCorrection is set once an edit has shown that the topology did not match the installation.
-	hasCorrection bool
-	hasSlowClock  bool
-	// settleRaisedAt is 0, or when a settle time was last raised.
-	settleRaisedAt time.Duration
+	hasCorrection   bool
+	hasSlowClock    bool
+	hasRaisedSettle bool
+	// misdescribedUntil is when every vehicle has followed the cuts from a time in which the store had lost its settle time.
+	misdescribedUntil time.Duration
 }
 
 // drawEditFeatures selects the combination, and features that allow it.
@@ -151,6 +152,9 @@ func (w *world) recordStep(name string) {
 func (w *world) performEdit(kind *editKind, target *slot) {
 	w.recordStep(kind.name)
 	editCount := len(w.savedEdits)
+	if w.options.HasLateEdits {
+		defer w.changeLoadUntil(w.holdAllUpdates(w.drawLogDuration(100*time.Millisecond, 20*time.Second)))
+	}
 	if kind.perform(w, target); len(w.savedEdits) > editCount || kind.isFault {
 		w.statistics.ActionCounts[kind.name]++
 	}

@@ -110,9 +110,6 @@ var mutations = []mutation{
 		{grantFile, "keptAmps = min(keptAmps, grantedAmps)", ""},
 		{nativeGrantsFile, "applyPassedSteps(unit.Amps(grant.LimitAmps),", "applyPassedSteps(max(unit.Amps(grant.LimitAmps), n.Reported.LimitAmps),"},
 	}},
-	{"admission of a grant that undoes a reported expiry or step above a cap", []edit{
-		{nativeGrantsFile, "amps > knownAmps {", "false {"},
-	}},
 	{"S6 unconfirmed anchor is used", []edit{
 		{anchorsFile, "case s.newest.receivedAt < confirmedAt:", "case true:"},
 		removeAssertions,

@@ -27,6 +27,9 @@ func selectSequence(name string) []string {
 }
 
 var directedMutations = []directedMutation{
+	{[]string{"-run", "^TestReportedExpiryIsNotUndoneUnderAPendingCap$"}, mutation{"admission of a grant that undoes a reported expiry or step above a cap", []edit{
+		{nativeGrantsFile, "amps > knownAmps {", "false {"},
+	}}},
 	{selectEdits("correct voltage"), mutation{"S13 AC charger gets the watts of all its phases", []edit{
 		{"internal/common/core/topology/ocpp.go", "if m.Output != OutputDC {\n\t\tphaseCount = 1", "if false {\n\t\tphaseCount = 1"},
 	}}},

@@ -256,6 +256,7 @@ func (o *oracle) checkSafety() {
 		o.updateExposure(d)
 		o.recordState(d, d.commandAmps, d.getFallbackAmps(), true)
 		o.checkLease(d)
+		o.checkLeaseVersion(d)
 		o.checkCeilings(d)
 	}
 	for _, s := range o.stations {

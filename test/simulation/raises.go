@@ -3,6 +3,7 @@ package simulation
 import (
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -70,4 +71,26 @@ func (o *oracle) checkRaise(d *device, grant *chargerpb.Grant, knownAt time.Dura
 				grant.Epoch, grant.Sequence, grant.RuleVersion, d, d.observation.exposureAmps, c.name, amps, c.savedAmps, o.formatExposures())
 		}
 	}
+}
+
+// runExpiryUnderPendingCap lets a charger report the end of its lease while the ledger still
+// reserves its current, and a neighbour has yet to follow a new cap (S5).
+func (w *world) runExpiryUnderPendingCap() {
+	w.plugAllVehicles()
+	expiring, neighbour := w.devices[0], w.devices[len(w.devices)-1]
+	// A Status that names the latest grant would release its current, so that grant is lost.
+	expiring.downlink = impairment{until: w.now + time.Second, lossProbability: 1}
+	w.saveRule(&wire.Rule{Id: "cut", Tier: "operator", Scope: &wire.Scope{Charger: expiring.slot.id}, MaxAmps: new(max(expiring.commandAmps-1, 0))})
+	w.runUntil(w.now + 500*time.Millisecond)
+	grant := expiring.observation.latestGrant
+	if grant == nil {
+		return
+	}
+	returnAt := max(expiring.getTime(grant.ExpiresAt), w.now) + w.drawLogDuration(time.Millisecond, 300*time.Millisecond)
+	capAmps := w.drawBindingAmps() + neighbour.commandAmps
+	expiring.goOffline(returnAt - w.now)
+	w.runUntil(returnAt - w.drawLogDuration(time.Millisecond, 100*time.Millisecond))
+	neighbour.downlink = impairment{until: returnAt + 5*time.Second, lossProbability: 1}
+	w.saveBindingCap("binding", capAmps, 0)
+	w.runUntil(returnAt + 5*time.Second)
 }

@@ -41,6 +41,8 @@ type Options struct {
 	HasLeaseOverload bool
 	// HasSlowSessions often holds an owner's updates back, while their early updates arrive. No seed draws it either.
 	HasSlowSessions bool
+	// HasLateEdits holds each edit of an edit schedule back from the owners, while the load changes. It needs HasSlowSessions.
+	HasLateEdits bool
 	// runSequence, unless it is nil, is like Sequence for one that is not in sequences.
 	runSequence func(*world)
 	// hasFollower checks PropertyAgreement. It does not affect the schedule.

@@ -61,6 +61,8 @@ var testOptions = map[string]Options{
 
 	"TestSiteChangingTotalSchedules": {HasSites: true, HasOfflineLimits: true, HasChangingTotals: true, Features: Features{HasTotals: true}},
 
+	"TestLateEditSchedules": {HasSlowSessions: true, HasLateEdits: true, Features: Features{HasEdits: true}},
+
 	"TestOfflineSchedules":     {HasOfflineLimits: true},
 	"TestOfflineEditSchedules": {HasOfflineLimits: true, Features: Features{HasEdits: true}},
 	"TestOfflineOCPPSchedules": {HasOfflineLimits: true, Features: Features{HasOCPP: true}},
@@ -106,7 +108,7 @@ func (s *summary) add(statistics Statistics) {
 }
 
 func completeOptions(options Options, seed uint64) Options {
-	options.Seed, options.Properties, options.EditKind = seed, cmp.Or(*properties, options.Properties), *editKindName
+	options.Seed, options.Properties, options.EditKind = seed, cmp.Or(*properties, options.Properties), cmp.Or(*editKindName, options.EditKind)
 	return options
 }
 
@@ -242,6 +244,12 @@ func TestSequences(t *testing.T) {
 	for name := range sequences {
 		t.Run(name, func(t *testing.T) { checkSchedules(t, *scheduleCount, getSequenceOptions(name)) })
 	}
+}
+
+func TestReportedExpiryIsNotUndoneUnderAPendingCap(t *testing.T) {
+	checkSchedules(t, (*scheduleCount+4)/5, Options{
+		Features: Features{HasSecondPath: true}, Properties: safetyProperties + ",admission", runSequence: (*world).runExpiryUnderPendingCap,
+	})
 }
 
 func TestCorrectedClockStopsNoVehicle(t *testing.T) {

@@ -25,7 +25,7 @@ func (c *controller) receiveUpdate(s *session, update *wire.SessionUpdate) {
 		c.handleUpdate(s, update)
 		return
 	}
-	if len(s.heldUpdates) == 0 {
+	if len(s.heldUpdates) == 0 && c.now >= s.heldUntil {
 		if probability := float64(c.tickPeriod) / float64(20*time.Second); c.isHealed || c.now < firstHoldTime || !c.drawBool(probability) {
 			c.handleUpdate(s, update)
 			return
@@ -39,6 +39,38 @@ func (c *controller) receiveUpdate(s *session, update *wire.SessionUpdate) {
 func (c *controller) holdUpdates(s *session) {
 	s.heldUntil = c.now + c.drawFaultDuration()
 	c.logf(c, "gets only early updates until %.6f", s.heldUntil.Seconds())
+}
+
+// runScheduledCapBehindHeldUpdate keeps a scheduled cap from the owners until a lease after its start.
+func (w *world) runScheduledCapBehindHeldUpdate() {
+	w.plugAllVehicles()
+	delay := w.drawDuration(5*time.Second, 50*time.Second)
+	end := w.holdAllUpdates(delay + maxLease)
+	w.saveRule(w.drawScheduledCap(delay))
+	w.runUntil(end)
+}
+
+// holdAllUpdates holds the next updates of every session for duration, and returns when they arrive.
+func (w *world) holdAllUpdates(duration time.Duration) (until time.Duration) {
+	until = w.now + duration
+	for _, c := range w.controllers {
+		if c.session != nil {
+			c.session.heldUntil = until
+		}
+	}
+	return until
+}
+
+// changeLoadUntil moves current between the chargers, by causes that overtake a held update.
+func (w *world) changeLoadUntil(until time.Duration) {
+	for w.now < until && w.oracle.violation == nil {
+		w.runUntil(min(w.now+w.drawLogDuration(10*time.Millisecond, 5*time.Second), until))
+		if w.drawBool(0.7) {
+			w.drawDevice().setPlugged(w.drawBool(0.5))
+		} else {
+			w.saveRandomCap(1)
+		}
+	}
 }
 
 // releaseUpdates lets some or all of the held updates arrive, once that is due.
@@ -101,6 +133,22 @@ func (c *controller) handleDepotUpdate(depot *ownedDepot, change *wire.DepotUpda
 	prepared := depot.reconciler.PrepareUpdate(change)
 	prepared.IndexRules()
 	depot.reconciler.HandlePreparedUpdate(c.readClock(), prepared, wide)
+}
+
+// checkLeaseVersion requires that a scheduled cap which was saved a lease ago finds no lease from before it, however late its update is (S21).
+// Only a site renews without a confirmation, and a restore brings earlier versions back.
+func (o *oracle) checkLeaseVersion(d *device) {
+	limit := d.observation.limit
+	if !o.options.HasSlowSessions || o.options.HasSites || o.restoreRevision != 0 || d.slot.isDraining || limit.ActiveAmps <= limit.FallbackAmps || limit.ExpiresAt <= d.readClock() {
+		return
+	}
+	for _, c := range o.caps {
+		isInScope := c.slot == d.slot || c.slot == nil && c.depotIndex == d.slot.placement.depotIndex
+		if c.isScheduled() && c.isActive && isInScope && limit.RuleVersion < c.rule.Version && o.now > c.savedAt+maxLease {
+			o.reportViolation(PropertyCaps, "%v holds a lease of rule version %d, although %s has started, which was saved as version %d at %v",
+				d, limit.RuleVersion, c.name, c.rule.Version, c.savedAt)
+		}
+	}
 }
 
 // isOvertaken is true while the depot lacks updates that a confirmation has overtaken. Its owner answers for no rule then.

@@ -6,12 +6,42 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var selectSlowSessions = []string{"-run", "^TestSlowSessionSchedules$"}
+const earlyUpdatesFile = "internal/common/wire/early.go"
+
+var (
+	selectSlowSessions     = []string{"-run", "^TestSlowSessionSchedules$"}
+	selectHeldScheduledCap = []string{"-run", "^TestNoLeaseOutlastsAHeldScheduledCap$"}
+)
 
 var slowSessionMutations = []directedMutation{
 	{selectSlowSessions, mutation{"S21 confirmation overtakes every update", []edit{
 		{"test/simulation/slow_sessions.go", "number != 0 && !hasBarrier", "number != 0 && (!hasBarrier || true)"},
 	}}},
+	{selectHeldScheduledCap, mutation{"S21 confirmation overtakes a scheduled cap", []edit{
+		{earlyUpdatesFile, "!slices.ContainsFunc(u.ScheduledRules, (*Rule).isCap)", "true"},
+	}}},
+	{selectHeldScheduledCap, mutation{"S21 confirmation overtakes a scheduled cap of the fleet", []edit{
+		{earlyUpdatesFile, "return rule.isCap() && (rule.StartUnixMicros", "return false && (rule.StartUnixMicros"},
+	}}},
+	{[]string{"-run", "^TestLateSettleTimeSchedules$"}, mutation{"S13 longer settle time spares the current that was released while its edit was on its way", []edit{
+		{"internal/controller/core/ledger/ledger.go", "if p.until > since && p.chargerAmps > 0 {", "if false {"},
+	}}},
+}
+
+func TestNoLeaseOutlastsAHeldScheduledCap(t *testing.T) {
+	checkSchedules(t, (*scheduleCount+9)/10, Options{
+		HasSlowSessions: true, Features: Features{HasSecondPath: true}, Properties: safetyProperties, runSequence: (*world).runScheduledCapBehindHeldUpdate,
+	})
+}
+
+func TestLateEditSchedules(t *testing.T) {
+	checkSchedules(t, (*scheduleCount+4)/5, testOptions[t.Name()])
+}
+
+func TestLateSettleTimeSchedules(t *testing.T) {
+	options := testOptions["TestLateEditSchedules"]
+	options.EditKind = "correct the settle time"
+	checkSchedules(t, (*scheduleCount+9)/10, options)
 }
 
 func TestSlowSessionSchedules(t *testing.T) {

@@ -28,8 +28,8 @@ var sweepPercents = map[string]uint64{
 	// These come on top, so that the others keep their share.
 	"TestOfflineSchedules": 20, "TestOfflineEditSchedules": 6, "TestOfflineOCPPSchedules": 4,
 	"TestSlowMeterSchedules": 2, "TestLeaseOverloadSchedules": 2, "TestLeaseOverloadOCPPSchedules": 2, "TestLeaseOverloadOfflineSchedules": 2,
-	"TestGridMeterSchedules": 2,
-	"TestPlanSchedules":      10, "TestPlanTotalSchedules": 2, "TestPlanOfflineSchedules": 2,
+	"TestGridMeterSchedules": 2, "TestLateEditSchedules": 3,
+	"TestPlanSchedules": 10, "TestPlanTotalSchedules": 2, "TestPlanOfflineSchedules": 2,
 	"TestSiteSchedules": 10, "TestSiteOutageSchedules": 2, "TestSiteOCPPSchedules": 2, "TestSiteTotalSchedules": 2, "TestSiteEditSchedules": 3, "TestSitePlanSchedules": 1, "TestSiteMeterSchedules": 2,
 	"TestSiteChangingTotalSchedules": 2,
 }

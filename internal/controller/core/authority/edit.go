@@ -92,7 +92,7 @@ func (c *Charger) copyKnowledge(now unit.Instant, old *Charger) {
 	if !old.isConfigured {
 		c.withdrawSetup()
 	}
-	c.authority.ledger.CopyReservations(now, c.index, old.account)
+	c.authority.ledger.CopyReservations(now, c.index, old.authority.ledger, old.index)
 	c.EndPlanning(now) // The edit may have overtaken the write of the binding.
 	c.updateClockTrust(now)
 	c.copyUnstoredEvidence(now, old)

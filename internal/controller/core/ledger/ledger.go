@@ -63,16 +63,29 @@ func New(depot *layout.Layout, clock *storeclock.Clock, baseLoad, worstBaseLoad 
 	return l
 }
 
-// CopyReservations gives a charger the reservations of its account in an earlier layout.
-func (l *Ledger) CopyReservations(now unit.Instant, charger int, source *Account) {
-	account := &l.accounts[charger]
+// CopyReservations gives a charger the reservations that it has as oldCharger in the ledger of an earlier layout.
+func (l *Ledger) CopyReservations(now unit.Instant, charger int, old *Ledger, oldCharger int) {
+	account, source := &l.accounts[charger], &old.accounts[oldCharger]
 	account.entries, account.replacedSequence = append(account.entries[:0], source.entries...), source.replacedSequence
 	if addedSettle := account.settle - source.settle; addedSettle > 0 {
+		account.entries = slices.Insert(account.entries, 0, old.listReleasedEntries(oldCharger, l.clock.GetConfirmedAt().Add(-addedSettle))...)
 		for index := range account.entries {
 			account.entries[index].postpone(addedSettle)
 		}
 	}
 	l.updateAccount(now, charger)
+}
+
+// listReleasedEntries returns a superseded entry for each current that the charger's account has released after since. The peaks
+// reach back to before the latest confirmation, which no edit precedes (S21), so they have all that was released while an edit was on its way.
+func (l *Ledger) listReleasedEntries(charger int, since unit.Instant) (released []entry) {
+	for _, p := range l.counters[l.layout.GetChargerCounter(charger)].peaks {
+		if p.until > since && p.chargerAmps > 0 {
+			reservation := Reservation{Profile: Profile{LimitAmps: p.chargerAmps, HeldUntil: p.until}, IsStoredCeiling: p.confirmedAmps < p.chargerAmps}
+			released = append(released, entry{Reservation: reservation, jumpSum: l.clock.GetJumpSum(), settledAt: p.until, timedAt: p.until})
+		}
+	}
+	return released
 }
 
 // ReinstateShares counts each worst-case share that a longer settle time has withdrawn again, if its
