@@ -615,6 +615,7 @@ type Rule struct {
 	FitsMinimums   bool   `protobuf:"varint,90,opt,name=fits_minimums,json=fitsMinimums,proto3" json:"fits_minimums,omitempty"`
 	AvailableAmps  int32  `protobuf:"varint,91,opt,name=available_amps,json=availableAmps,proto3" json:"available_amps,omitempty"`
 	UndeferredAmps *int32 `protobuf:"varint,92,opt,name=undeferred_amps,json=undeferredAmps,proto3,oneof" json:"undeferred_amps,omitempty"`
+	KeptAmps       int32  `protobuf:"varint,93,opt,name=kept_amps,json=keptAmps,proto3" json:"kept_amps,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -778,6 +779,13 @@ func (x *Rule) GetAvailableAmps() int32 {
 func (x *Rule) GetUndeferredAmps() int32 {
 	if x != nil && x.UndeferredAmps != nil {
 		return *x.UndeferredAmps
+	}
+	return 0
+}
+
+func (x *Rule) GetKeptAmps() int32 {
+	if x != nil {
+		return x.KeptAmps
 	}
 	return 0
 }
@@ -1098,7 +1106,7 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\x06Output\x12\r\n" +
 	"\tOUTPUT_DC\x10\x00\x12\r\n" +
 	"\tOUTPUT_AC\x10\x01\x12\x13\n" +
-	"\x0fOUTPUT_UNSTATED\x10\x02\"\x8d\a\n" +
+	"\x0fOUTPUT_UNSTATED\x10\x02\"\xaa\a\n" +
 	"\x04Rule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1122,7 +1130,8 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\rfits_minimums\x18Z \x01(\bR\ffitsMinimums\x12%\n" +
 	"\x0eavailable_amps\x18[ \x01(\x05R\ravailableAmps\x12,\n" +
 	"\x0fundeferred_amps\x18\\ \x01(\x05H\n" +
-	"R\x0eundeferredAmps\x88\x01\x01B\v\n" +
+	"R\x0eundeferredAmps\x88\x01\x01\x12\x1b\n" +
+	"\tkept_amps\x18] \x01(\x05R\bkeptAmpsB\v\n" +
 	"\t_max_ampsB\x0e\n" +
 	"\f_max_percentB\x13\n" +
 	"\x11_charger_max_ampsB\v\n" +

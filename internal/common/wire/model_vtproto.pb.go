@@ -168,6 +168,7 @@ func (m *Rule) CloneVT() *Rule {
 	r.Reason = m.Reason
 	r.FitsMinimums = m.FitsMinimums
 	r.AvailableAmps = m.AvailableAmps
+	r.KeptAmps = m.KeptAmps
 	if rhs := m.MaxAmps; rhs != nil {
 		tmpVal := *rhs
 		r.MaxAmps = &tmpVal
@@ -610,6 +611,9 @@ func (this *Rule) EqualVT(that *Rule) bool {
 		return false
 	}
 	if p, q := this.UndeferredAmps, that.UndeferredAmps; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.KeptAmps != that.KeptAmps {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1250,6 +1254,13 @@ func (m *Rule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeptAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptAmps))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.UndeferredAmps != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.UndeferredAmps))
@@ -1896,6 +1907,9 @@ func (m *Rule) SizeVT() (n int) {
 	}
 	if m.UndeferredAmps != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.UndeferredAmps))
+	}
+	if m.KeptAmps != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptAmps))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3870,6 +3884,25 @@ func (m *Rule) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UndeferredAmps = &v
+		case 93:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptAmps", wireType)
+			}
+			m.KeptAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -546,8 +546,12 @@ type Budget struct {
 	// The most that the depot draws by the reports of a site node whose delegation has been closed. It is absent
 	// once no charger counts at an unconfirmed ceiling. It may spare a vehicle its pause, and never frees current.
 	ClosedSiteAmps *int32 `protobuf:"varint,47,opt,name=closed_site_amps,json=closedSiteAmps,proto3,oneof" json:"closed_site_amps,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Running vehicles keep their minimums within this cap, which amps has yet to reach. It is 0 if that is at most amps or fits_minimums is set.
+	KeptAmps int32 `protobuf:"varint,48,opt,name=kept_amps,json=keptAmps,proto3" json:"kept_amps,omitempty"`
+	// The depot's share in a division without the current that no charger is known to draw. It is absent while no depot has such current.
+	ExcusedShareAmps *int32 `protobuf:"varint,49,opt,name=excused_share_amps,json=excusedShareAmps,proto3,oneof" json:"excused_share_amps,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Budget) Reset() {
@@ -723,6 +727,20 @@ func (x *Budget) GetOutdatedReport() *OutdatedReport {
 func (x *Budget) GetClosedSiteAmps() int32 {
 	if x != nil && x.ClosedSiteAmps != nil {
 		return *x.ClosedSiteAmps
+	}
+	return 0
+}
+
+func (x *Budget) GetKeptAmps() int32 {
+	if x != nil {
+		return x.KeptAmps
+	}
+	return 0
+}
+
+func (x *Budget) GetExcusedShareAmps() int32 {
+	if x != nil && x.ExcusedShareAmps != nil {
+		return *x.ExcusedShareAmps
 	}
 	return 0
 }
@@ -1103,7 +1121,7 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\vis_estimate\x18\b \x01(\bR\n" +
 	"isEstimate\x12\x1d\n" +
 	"\n" +
-	"is_clamped\x18( \x01(\bR\tisClamped\"\xd7\x06\n" +
+	"is_clamped\x18( \x01(\bR\tisClamped\"\xbe\a\n" +
 	"\x06Budget\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x12\n" +
 	"\x04amps\x18\x02 \x01(\x05R\x04amps\x12\x18\n" +
@@ -1129,9 +1147,12 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"isUnproven\x12,\n" +
 	"\x0fundeferred_amps\x18- \x01(\x05H\x00R\x0eundeferredAmps\x88\x01\x01\x12I\n" +
 	"\x0foutdated_report\x18. \x01(\v2 .ampgrant.wire.v1.OutdatedReportR\x0eoutdatedReport\x12-\n" +
-	"\x10closed_site_amps\x18/ \x01(\x05H\x01R\x0eclosedSiteAmps\x88\x01\x01B\x12\n" +
+	"\x10closed_site_amps\x18/ \x01(\x05H\x01R\x0eclosedSiteAmps\x88\x01\x01\x12\x1b\n" +
+	"\tkept_amps\x180 \x01(\x05R\bkeptAmps\x121\n" +
+	"\x12excused_share_amps\x181 \x01(\x05H\x02R\x10excusedShareAmps\x88\x01\x01B\x12\n" +
 	"\x10_undeferred_ampsB\x13\n" +
-	"\x11_closed_site_amps\"t\n" +
+	"\x11_closed_site_ampsB\x15\n" +
+	"\x13_excused_share_amps\"t\n" +
 	"\x0eOutdatedReport\x12\x1b\n" +
 	"\theld_amps\x18\x01 \x01(\x05R\bheldAmps\x12\x1d\n" +
 	"\n" +

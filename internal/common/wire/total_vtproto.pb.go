@@ -173,6 +173,7 @@ func (m *Budget) CloneVT() *Budget {
 	r.DuplicateAmps = m.DuplicateAmps
 	r.IsUnproven = m.IsUnproven
 	r.OutdatedReport = m.OutdatedReport.CloneVT()
+	r.KeptAmps = m.KeptAmps
 	if rhs := m.UndeferredAmps; rhs != nil {
 		tmpVal := *rhs
 		r.UndeferredAmps = &tmpVal
@@ -180,6 +181,10 @@ func (m *Budget) CloneVT() *Budget {
 	if rhs := m.ClosedSiteAmps; rhs != nil {
 		tmpVal := *rhs
 		r.ClosedSiteAmps = &tmpVal
+	}
+	if rhs := m.ExcusedShareAmps; rhs != nil {
+		tmpVal := *rhs
+		r.ExcusedShareAmps = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -588,6 +593,12 @@ func (this *Budget) EqualVT(that *Budget) bool {
 		return false
 	}
 	if p, q := this.ClosedSiteAmps, that.ClosedSiteAmps; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.KeptAmps != that.KeptAmps {
+		return false
+	}
+	if p, q := this.ExcusedShareAmps, that.ExcusedShareAmps; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1221,6 +1232,20 @@ func (m *Budget) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExcusedShareAmps != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ExcusedShareAmps))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.KeptAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptAmps))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.ClosedSiteAmps != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ClosedSiteAmps))
@@ -1919,6 +1944,12 @@ func (m *Budget) SizeVT() (n int) {
 	}
 	if m.ClosedSiteAmps != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ClosedSiteAmps))
+	}
+	if m.KeptAmps != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptAmps))
+	}
+	if m.ExcusedShareAmps != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ExcusedShareAmps))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3584,6 +3615,45 @@ func (m *Budget) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ClosedSiteAmps = &v
+		case 48:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptAmps", wireType)
+			}
+			m.KeptAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 49:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcusedShareAmps", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExcusedShareAmps = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

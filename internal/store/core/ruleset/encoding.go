@@ -64,7 +64,7 @@ func (a *Arena) Encode(rule *wire.Rule) (encoded Encoded, identityBytes int) {
 		Version: rule.Version, MaxAmps: rule.MaxAmps, MaxPercent: rule.MaxPercent, MaxWatts: rule.MaxWatts,
 		TotalMaxAmps: rule.TotalMaxAmps, TotalMaxWatts: rule.TotalMaxWatts,
 		ChargerMaxAmps: rule.ChargerMaxAmps, Priority: rule.Priority, FloorAmps: rule.FloorAmps, Reason: rule.Reason,
-		FitsMinimums: rule.FitsMinimums, AvailableAmps: rule.AvailableAmps, UndeferredAmps: rule.UndeferredAmps,
+		FitsMinimums: rule.FitsMinimums, AvailableAmps: rule.AvailableAmps, UndeferredAmps: rule.UndeferredAmps, KeptAmps: rule.KeptAmps,
 	}
 	identityBytes = identity.SizeVT()
 	data := a.allocate(identityBytes + value.SizeVT())

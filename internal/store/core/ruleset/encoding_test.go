@@ -14,7 +14,7 @@ func TestEncodedRuleKeepsEveryField(t *testing.T) {
 		Id: "id", Version: 1, Tier: "safety", Scope: &wire.Scope{Fleet: true}, Reason: "hot panel", Daily: &wire.DailyWindow{Start: "22:00"},
 		MaxAmps: new(int32(0)), MaxPercent: new(int32(2)), MaxWatts: new(int32(11)), TotalMaxAmps: new(int32(12)), TotalMaxWatts: new(int32(13)),
 		ChargerMaxAmps: new(int32(3)), Priority: new(int32(-4)), FloorAmps: new(int32(5)),
-		StartUnixMicros: new(int64(6)), EndUnixMicros: new(int64(7)), FitsMinimums: true, AvailableAmps: 8, UndeferredAmps: new(int32(9)),
+		StartUnixMicros: new(int64(6)), EndUnixMicros: new(int64(7)), FitsMinimums: true, AvailableAmps: 8, UndeferredAmps: new(int32(9)), KeptAmps: 10,
 	}
 	fields := rule.ProtoReflect().Descriptor().Fields()
 	for index := range fields.Len() {
