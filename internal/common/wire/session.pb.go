@@ -477,8 +477,11 @@ type DepotUpdate struct {
 	// Set if the epoch is new to the controller, or the depot was edited.
 	Assignment *Assignment `protobuf:"bytes,5,opt,name=assignment,proto3" json:"assignment,omitempty"`
 	// put_rules and scheduled_rules are the complete sets. Always true beside an
-	// assignment.
+	// assignment, unless keeps_rules is.
 	ReplaceRules bool `protobuf:"varint,6,opt,name=replace_rules,json=replaceRules,proto3" json:"replace_rules,omitempty"`
+	// Only beside the assignment of an edit, from cluster version 6 on. The owner keeps its rules, except for the budgets and the rules
+	// whose charger or circuit the assignment lacks. The update has all budgets, and the rules of the new chargers and circuits.
+	KeepsRules bool `protobuf:"varint,15,opt,name=keeps_rules,json=keepsRules,proto3" json:"keeps_rules,omitempty"`
 	// Only rules that name the depot or a part of it, and are active now.
 	PutRules []*Rule `protobuf:"bytes,7,rep,name=put_rules,json=putRules,proto3" json:"put_rules,omitempty"`
 	// Removed from the active or the scheduled rules.
@@ -494,12 +497,16 @@ type DepotUpdate struct {
 	// rules like this without decoding them, and the controller decodes them on the depot's own goroutine.
 	EncodedRules []byte `protobuf:"bytes,11,opt,name=encoded_rules,json=encodedRules,proto3" json:"encoded_rules,omitempty"`
 	// If not 0, this is the placeholder of a large update, which follows in the DeferredParts with this number.
-	// It has only depot_id, epoch, revision, readings, committed_write_number, is_routine, and the lowest
+	// It has only depot_id, epoch, revision, readings, committed_write_number, is_routine, first_cap_start_unix_micros, edited_depot, and the lowest
 	// safety caps in put_rules. Later updates of other depots need not wait for
 	// the parts. Those of this depot must, and so must each later confirmation for this depot (S6, S9).
 	DeferredNumber uint64 `protobuf:"varint,12,opt,name=deferred_number,json=deferredNumber,proto3" json:"deferred_number,omitempty"`
 	// Only in a placeholder: the update has only saved and deleted rules, planning items, readings and a committed write (S21).
 	IsRoutine bool `protobuf:"varint,14,opt,name=is_routine,json=isRoutine,proto3" json:"is_routine,omitempty"`
+	// Only in a placeholder or an early update: if not 0, the earliest start of the update's scheduled caps without a daily window.
+	FirstCapStartUnixMicros int64 `protobuf:"varint,16,opt,name=first_cap_start_unix_micros,json=firstCapStartUnixMicros,proto3" json:"first_cap_start_unix_micros,omitempty"`
+	// Only in a placeholder or an early update of an edit: the depot with only its labels and its time zone.
+	EditedDepot *Depot `protobuf:"bytes,17,opt,name=edited_depot,json=editedDepot,proto3" json:"edited_depot,omitempty"`
 	// The highest version of a safety rule in encoded_rules, by which the leader orders the depots of a takeover.
 	LatestSafetyVersion uint64 `protobuf:"varint,13,opt,name=latest_safety_version,json=latestSafetyVersion,proto3" json:"latest_safety_version,omitempty"`
 	// Each is the latest of its circuit. They do not change revision.
@@ -590,6 +597,13 @@ func (x *DepotUpdate) GetReplaceRules() bool {
 	return false
 }
 
+func (x *DepotUpdate) GetKeepsRules() bool {
+	if x != nil {
+		return x.KeepsRules
+	}
+	return false
+}
+
 func (x *DepotUpdate) GetPutRules() []*Rule {
 	if x != nil {
 		return x.PutRules
@@ -637,6 +651,20 @@ func (x *DepotUpdate) GetIsRoutine() bool {
 		return x.IsRoutine
 	}
 	return false
+}
+
+func (x *DepotUpdate) GetFirstCapStartUnixMicros() int64 {
+	if x != nil {
+		return x.FirstCapStartUnixMicros
+	}
+	return 0
+}
+
+func (x *DepotUpdate) GetEditedDepot() *Depot {
+	if x != nil {
+		return x.EditedDepot
+	}
+	return nil
 }
 
 func (x *DepotUpdate) GetLatestSafetyVersion() uint64 {
@@ -1517,7 +1545,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\fDeferredPart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12'\n" +
-	"\x0fremaining_bytes\x18\x03 \x01(\x04R\x0eremainingBytes\"\xa1\a\n" +
+	"\x0fremaining_bytes\x18\x03 \x01(\x04R\x0eremainingBytes\"\xbc\b\n" +
 	"\vDepotUpdate\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -1526,7 +1554,9 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\n" +
 	"assignment\x18\x05 \x01(\v2\x1c.ampgrant.wire.v1.AssignmentR\n" +
 	"assignment\x12#\n" +
-	"\rreplace_rules\x18\x06 \x01(\bR\freplaceRules\x123\n" +
+	"\rreplace_rules\x18\x06 \x01(\bR\freplaceRules\x12\x1f\n" +
+	"\vkeeps_rules\x18\x0f \x01(\bR\n" +
+	"keepsRules\x123\n" +
 	"\tput_rules\x18\a \x03(\v2\x16.ampgrant.wire.v1.RuleR\bputRules\x12(\n" +
 	"\x10deleted_rule_ids\x18\b \x03(\tR\x0edeletedRuleIds\x124\n" +
 	"\x16committed_write_number\x18\t \x01(\x04R\x14committedWriteNumber\x12?\n" +
@@ -1535,7 +1565,9 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\rencoded_rules\x18\v \x01(\fR\fencodedRules\x12'\n" +
 	"\x0fdeferred_number\x18\f \x01(\x04R\x0edeferredNumber\x12\x1d\n" +
 	"\n" +
-	"is_routine\x18\x0e \x01(\bR\tisRoutine\x122\n" +
+	"is_routine\x18\x0e \x01(\bR\tisRoutine\x12<\n" +
+	"\x1bfirst_cap_start_unix_micros\x18\x10 \x01(\x03R\x17firstCapStartUnixMicros\x12:\n" +
+	"\fedited_depot\x18\x11 \x01(\v2\x17.ampgrant.wire.v1.DepotR\veditedDepot\x122\n" +
 	"\x15latest_safety_version\x18\r \x01(\x04R\x13latestSafetyVersion\x125\n" +
 	"\breadings\x18< \x03(\v2\x19.ampgrant.wire.v1.ReadingR\breadings\x12*\n" +
 	"\x11saved_unix_micros\x18_ \x01(\x03R\x0fsavedUnixMicros\x124\n" +
@@ -1662,10 +1694,10 @@ var file_ampgrant_wire_v1_session_proto_goTypes = []any{
 	(*WideRuleUpdate)(nil),  // 16: ampgrant.wire.v1.WideRuleUpdate
 	(*ClockReading)(nil),    // 17: ampgrant.wire.v1.ClockReading
 	(*Rule)(nil),            // 18: ampgrant.wire.v1.Rule
-	(*Reading)(nil),         // 19: ampgrant.wire.v1.Reading
-	(*PlanningUpdate)(nil),  // 20: ampgrant.wire.v1.PlanningUpdate
-	(*Delegation)(nil),      // 21: ampgrant.wire.v1.Delegation
-	(*Depot)(nil),           // 22: ampgrant.wire.v1.Depot
+	(*Depot)(nil),           // 19: ampgrant.wire.v1.Depot
+	(*Reading)(nil),         // 20: ampgrant.wire.v1.Reading
+	(*PlanningUpdate)(nil),  // 21: ampgrant.wire.v1.PlanningUpdate
+	(*Delegation)(nil),      // 22: ampgrant.wire.v1.Delegation
 	(*LostCaps)(nil),        // 23: ampgrant.wire.v1.LostCaps
 	(*Charger)(nil),         // 24: ampgrant.wire.v1.Charger
 	(*CapReport)(nil),       // 25: ampgrant.wire.v1.CapReport
@@ -1687,25 +1719,26 @@ var file_ampgrant_wire_v1_session_proto_depIdxs = []int32{
 	5,  // 12: ampgrant.wire.v1.DepotUpdate.assignment:type_name -> ampgrant.wire.v1.Assignment
 	18, // 13: ampgrant.wire.v1.DepotUpdate.put_rules:type_name -> ampgrant.wire.v1.Rule
 	18, // 14: ampgrant.wire.v1.DepotUpdate.scheduled_rules:type_name -> ampgrant.wire.v1.Rule
-	19, // 15: ampgrant.wire.v1.DepotUpdate.readings:type_name -> ampgrant.wire.v1.Reading
-	17, // 16: ampgrant.wire.v1.DepotUpdate.clock:type_name -> ampgrant.wire.v1.ClockReading
-	20, // 17: ampgrant.wire.v1.DepotUpdate.planning:type_name -> ampgrant.wire.v1.PlanningUpdate
-	21, // 18: ampgrant.wire.v1.DepotUpdate.open_delegation:type_name -> ampgrant.wire.v1.Delegation
-	22, // 19: ampgrant.wire.v1.Assignment.depot:type_name -> ampgrant.wire.v1.Depot
-	6,  // 20: ampgrant.wire.v1.Assignment.draining:type_name -> ampgrant.wire.v1.DrainingCharger
-	7,  // 21: ampgrant.wire.v1.Assignment.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	23, // 22: ampgrant.wire.v1.Assignment.lost_caps:type_name -> ampgrant.wire.v1.LostCaps
-	24, // 23: ampgrant.wire.v1.DrainingCharger.charger:type_name -> ampgrant.wire.v1.Charger
-	10, // 24: ampgrant.wire.v1.DrainingCharger.displacement:type_name -> ampgrant.wire.v1.Displacement
-	8,  // 25: ampgrant.wire.v1.ChargerRecord.step_ceilings:type_name -> ampgrant.wire.v1.StepCeiling
-	7,  // 26: ampgrant.wire.v1.DepotWrite.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	25, // 27: ampgrant.wire.v1.DepotWrite.cap_report:type_name -> ampgrant.wire.v1.CapReport
-	26, // 28: ampgrant.wire.v1.DepotWrite.budget_report:type_name -> ampgrant.wire.v1.BudgetReport
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	19, // 15: ampgrant.wire.v1.DepotUpdate.edited_depot:type_name -> ampgrant.wire.v1.Depot
+	20, // 16: ampgrant.wire.v1.DepotUpdate.readings:type_name -> ampgrant.wire.v1.Reading
+	17, // 17: ampgrant.wire.v1.DepotUpdate.clock:type_name -> ampgrant.wire.v1.ClockReading
+	21, // 18: ampgrant.wire.v1.DepotUpdate.planning:type_name -> ampgrant.wire.v1.PlanningUpdate
+	22, // 19: ampgrant.wire.v1.DepotUpdate.open_delegation:type_name -> ampgrant.wire.v1.Delegation
+	19, // 20: ampgrant.wire.v1.Assignment.depot:type_name -> ampgrant.wire.v1.Depot
+	6,  // 21: ampgrant.wire.v1.Assignment.draining:type_name -> ampgrant.wire.v1.DrainingCharger
+	7,  // 22: ampgrant.wire.v1.Assignment.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	23, // 23: ampgrant.wire.v1.Assignment.lost_caps:type_name -> ampgrant.wire.v1.LostCaps
+	24, // 24: ampgrant.wire.v1.DrainingCharger.charger:type_name -> ampgrant.wire.v1.Charger
+	10, // 25: ampgrant.wire.v1.DrainingCharger.displacement:type_name -> ampgrant.wire.v1.Displacement
+	8,  // 26: ampgrant.wire.v1.ChargerRecord.step_ceilings:type_name -> ampgrant.wire.v1.StepCeiling
+	7,  // 27: ampgrant.wire.v1.DepotWrite.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	25, // 28: ampgrant.wire.v1.DepotWrite.cap_report:type_name -> ampgrant.wire.v1.CapReport
+	26, // 29: ampgrant.wire.v1.DepotWrite.budget_report:type_name -> ampgrant.wire.v1.BudgetReport
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_session_proto_init() }

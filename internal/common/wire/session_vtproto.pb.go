@@ -176,9 +176,12 @@ func (m *DepotUpdate) CloneVT() *DepotUpdate {
 	r.Revoked = m.Revoked
 	r.Assignment = m.Assignment.CloneVT()
 	r.ReplaceRules = m.ReplaceRules
+	r.KeepsRules = m.KeepsRules
 	r.CommittedWriteNumber = m.CommittedWriteNumber
 	r.DeferredNumber = m.DeferredNumber
 	r.IsRoutine = m.IsRoutine
+	r.FirstCapStartUnixMicros = m.FirstCapStartUnixMicros
+	r.EditedDepot = m.EditedDepot.CloneVT()
 	r.LatestSafetyVersion = m.LatestSafetyVersion
 	r.SavedUnixMicros = m.SavedUnixMicros
 	r.Clock = m.Clock.CloneVT()
@@ -790,6 +793,15 @@ func (this *DepotUpdate) EqualVT(that *DepotUpdate) bool {
 		return false
 	}
 	if this.IsRoutine != that.IsRoutine {
+		return false
+	}
+	if this.KeepsRules != that.KeepsRules {
+		return false
+	}
+	if this.FirstCapStartUnixMicros != that.FirstCapStartUnixMicros {
+		return false
+	}
+	if !this.EditedDepot.EqualVT(that.EditedDepot) {
 		return false
 	}
 	if !this.OpenDelegation.EqualVT(that.OpenDelegation) {
@@ -1737,6 +1749,35 @@ func (m *DepotUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.EditedDepot != nil {
+		size, err := m.EditedDepot.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8a
+	}
+	if m.FirstCapStartUnixMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstCapStartUnixMicros))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.KeepsRules {
+		i--
+		if m.KeepsRules {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.IsRoutine {
 		i--
@@ -2857,6 +2898,16 @@ func (m *DepotUpdate) SizeVT() (n int) {
 	}
 	if m.IsRoutine {
 		n += 2
+	}
+	if m.KeepsRules {
+		n += 2
+	}
+	if m.FirstCapStartUnixMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstCapStartUnixMicros))
+	}
+	if m.EditedDepot != nil {
+		l = m.EditedDepot.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.OpenDelegation != nil {
 		l = m.OpenDelegation.SizeVT()
@@ -4712,6 +4763,81 @@ func (m *DepotUpdate) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRoutine = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsRules", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsRules = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstCapStartUnixMicros", wireType)
+			}
+			m.FirstCapStartUnixMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstCapStartUnixMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EditedDepot", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.EditedDepot == nil {
+				m.EditedDepot = &Depot{}
+			}
+			if err := m.EditedDepot.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OpenDelegation", wireType)
