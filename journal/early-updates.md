@@ -98,9 +98,26 @@ One run each at 70 ms and 1% loss, old and new side by side on 3 cores. The new 
 | `--zone-round-trip 20ms --zone-loss 1 --meters`, seed 12 | 30 faults. A rolling restart had changes of 2.6 s. It began about 5 s after a power loss, whose slow changes had not ended, and tests shared the cores |
 | `--scenario zone-loss --zone-round-trip 70ms --zone-loss 0.1`, seed 11 | 1 of 11 losses had changes of 1.13 s, and the others 0.81 to 0.92 s. Cuts took at most 0.42 s. The leader was known after 400 ms, and expired the lost controller 93 ms later |
 
+## Sending only what has changed
+
+Three updates that nothing may overtake grew with the depot's rules. With about 10,000 rules on 256 kbit/s, each ended the readings or took a site to its offline limit.
+
+| Update | Option | Verdict |
+|---|---|---|
+| An edit | Let confirmations overtake it | Not built. An edit may lower a rating or move a charger |
+| | Name the rules of removed targets | Not built. The owner can tell those from the assignment |
+| | **The owner keeps its rules and planning items, and gets the rules of new chargers and circuits** | Chosen, from cluster version 6, since the members hash each update. A change of the UTC offset and a removed depot still send all |
+| A site's new stream | Digests of the owner's rules in its request | Not built. The owner would have to hash updates that it has only queued |
+| | The rules with a later version | Not built. It misses deletions, starts and ends |
+| | **Each member logs the ids in the last 100,000 changes for sites, and the leader sends their present state** | Chosen. The log is not replicated, and all rules are sent if it is incomplete. Central owners have none, since it would cost each of 50,000 changes a second an allocation |
+| A batch of scheduled caps | Count caps that start after 2 h as routine | Not built. A plan for the next hours would still end the readings |
+| | **Send the earliest start ahead** | Chosen. The owner refuses an early confirmation from twice its longest lease and a minute before that start. A daily cap has a start for each window, and stays a barrier |
+
+`limits-edit-on-slow-uplink-ends-readings` lowered the steady charger from 32 to 10 A both in the batch and in the edit, and now in neither.
+
 ## What remains
 
-- An edit sends all rules of its depot again, and readings cannot pass it. Sending only those of new chargers would end that, but changes what the members hash.
+- A start of many rules sends them again, although the owner has them as scheduled ones. Their ids would be a third of that or less.
 - A depot's first update: its new owner cuts nothing before it has all rules. Starting from the decisive rules alone would need a mode that renews no lease past an unknown start.
-- The store's applier copies a depot's rules in one step, which is the 1.04 s above.
+- The store's applier copies a depot's rules in one step for a takeover.
 - Bodies that need over 256 MiB take turns at an api node. Beside four senders of such safety batches, the slowest of 100 small cuts took 0.92 s, and 4 of 27 batches got 429. A cut inside such a body is late in any case.

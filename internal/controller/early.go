@@ -40,7 +40,7 @@ func (s *session) findConfirmation(number uint64) (startedAt unit.Instant, isKno
 
 // submitEarlyUpdate takes the result of wire.DepotUpdate.BuildEarlyUpdate.
 func (c *Controller) submitEarlyUpdate(d *depot, early *wire.DepotUpdate) {
-	if !early.MayCauseCut() && early.CommittedWriteNumber == 0 {
+	if !early.MustPrecedeConfirmation() {
 		return
 	}
 	readings := c.timeline.DateReadings(early.Readings)

@@ -142,7 +142,7 @@ func (q *sessionQueue) takeEarlyUpdate() *wire.SessionUpdate {
 	early, isSite := &wire.SessionUpdate{}, q.window.IsSite
 	for _, update := range q.unexamined {
 		for _, depot := range update.Depots {
-			if excerpt := depot.BuildEarlyUpdate(); excerpt.MayCauseCut() || isSite && excerpt.CommittedWriteNumber != 0 {
+			if excerpt := depot.BuildEarlyUpdate(); excerpt.MayCauseCut() || isSite && excerpt.MustPrecedeConfirmation() {
 				early.Depots = append(early.Depots, excerpt)
 			}
 		}

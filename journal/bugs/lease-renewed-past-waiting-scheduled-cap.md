@@ -6,8 +6,8 @@
 
 **Cause.** An update with a scheduled cap counted as routine, so confirmations overtook it. The owner renewed leases without a step for a start that it had not heard of.
 
-**Fix.** No confirmation overtakes a scheduled cap of any tier or scope. The cost is that of v0.5.0: behind a batch with such a cap, leases and readings can run out on a slow link.
-Sending the earliest start ahead, and stopping the confirmations only one lease before it, would avoid that. It is not built.
+**Fix.** At first, no confirmation overtook a scheduled cap of any tier or scope. Behind a batch with such a cap, leases and readings then ran out on a slow link.
+Now the earliest start is [sent ahead](../early-updates.md#sending-only-what-has-changed), and the confirmations stop two leases and a minute before it.
 
-**Tests.** `TestNoLeaseIsRenewedPastTheStartOfAWaitingSafetyCap` and `TestNoScheduledCapMayBeOvertaken`.
+**Tests.** `TestNoLeaseIsRenewedPastTheStartOfAWaitingSafetyCap` and `TestAScheduledCapMayBeOvertakenOnlyIfItsStartIsSentAhead`.
 In the simulation, `TestNoLeaseOutlastsAHeldScheduledCap` catches the removal of either half of the fix within two schedules.

@@ -221,6 +221,6 @@ func (w *world) checkOfflineArrival(d *device) {
 func (d *ownedDepot) recordBudgets(update *wire.DepotUpdate) {
 	put := slices.DeleteFunc(slices.Concat(update.PutRules, update.ScheduledRules), func(rule *wire.Rule) bool { return !rule.IsBudget() })
 	d.budgets = append(slices.DeleteFunc(d.budgets, func(budget *wire.Rule) bool {
-		return update.ReplaceRules || slices.Contains(update.DeletedRuleIds, budget.Id) || slices.ContainsFunc(put, func(rule *wire.Rule) bool { return rule.Id == budget.Id })
+		return update.ReplaceRules || update.KeepsRules || slices.Contains(update.DeletedRuleIds, budget.Id) || slices.ContainsFunc(put, func(rule *wire.Rule) bool { return rule.Id == budget.Id })
 	}), put...)
 }

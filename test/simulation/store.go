@@ -208,7 +208,7 @@ func (s *store) proposeDepotWrite(writer *controller, write *wire.DepotWrite) {
 	commit := func() {
 		effects := s.commit(&wire.Entry{DepotWrites: []*wire.DepotWrite{write}})
 		isAccepted := slices.ContainsFunc(effects.GetSessionUpdate(writer.getID()).GetDepots(), func(update *wire.DepotUpdate) bool {
-			return update.DepotId == write.DepotId && update.CommittedWriteNumber == write.Number && !update.ReplaceRules
+			return update.DepotId == write.DepotId && update.CommittedWriteNumber == write.Number && !update.ReplaceRules && !update.KeepsRules
 		})
 		if s.isTracing() {
 			s.logf(s, "commits write %d of %s epoch %d, accepted: %t", write.Number, write.DepotId, write.Epoch, isAccepted)

@@ -48,11 +48,30 @@ func TestOnlySavedRulesAndPlanningItemsMayBeOvertaken(t *testing.T) {
 	}
 }
 
-func TestNoScheduledCapMayBeOvertaken(t *testing.T) {
+func TestAScheduledCapMayBeOvertakenOnlyIfItsStartIsSentAhead(t *testing.T) {
 	scheduled := []*Rule{{Id: "cap", Tier: "utility", MaxAmps: new(int32(10)), StartUnixMicros: new(int64(1))}}
+	update := &DepotUpdate{ScheduledRules: []*Rule{{MaxAmps: new(int32(10)), StartUnixMicros: new(int64(2))}, scheduled[0]}}
+	require.True(t, update.MayBeOvertaken())
+	placeholder := update.BuildEarlyUpdate()
+	require.EqualValues(t, 1, placeholder.BuildEarlyUpdate().FirstCapStartUnixMicros)
+	require.True(t, placeholder.MustPrecedeConfirmation())
+	require.False(t, (&WideRuleUpdate{PutRules: scheduled}).MayBeOvertaken())
+	scheduled[0].Daily = &DailyWindow{Start: "13:00", End: "14:00"}
 	require.False(t, (&DepotUpdate{ScheduledRules: scheduled}).MayBeOvertaken())
 	require.False(t, (&WideRuleUpdate{PutRules: scheduled}).MayBeOvertaken())
 	scheduled[0].MaxAmps = nil
 	require.True(t, (&DepotUpdate{ScheduledRules: scheduled}).MayBeOvertaken())
 	require.True(t, (&WideRuleUpdate{PutRules: scheduled}).MayBeOvertaken())
+}
+
+func TestAnEarlyUpdateHasTheCapsThatOutlastALowerOne(t *testing.T) {
+	newCap := func(id string, amps int32, end *int64, daily *DailyWindow) *Rule {
+		return &Rule{Id: id, Tier: "safety", Scope: &Scope{Depot: "north"}, MaxAmps: &amps, EndUnixMicros: end, Daily: daily}
+	}
+	selected := []*Rule{
+		newCap("brief", 0, new(int64(10)), nil), newCap("longer", 8, new(int64(20)), nil), newCap("lasting", 16, nil, nil),
+		newCap("daily", 20, nil, &DailyWindow{Start: "13:00", End: "14:00"}),
+	}
+	update := &DepotUpdate{PutRules: append([]*Rule{newCap("same end", 9, new(int64(20)), nil), newCap("earlier end", 8, new(int64(15)), nil)}, selected...)}
+	require.Equal(t, selected, update.BuildEarlyUpdate().PutRules)
 }

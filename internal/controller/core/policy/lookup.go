@@ -41,6 +41,13 @@ func (p *Policy) ListOwnRuleIDs(isSelected func(*wire.Rule) bool) (ids []string)
 	return ids
 }
 
+// IterateOwnRules yields the rules that are not wide, in id order.
+func (p *Policy) IterateOwnRules() iter.Seq[*wire.Rule] {
+	return func(yield func(*wire.Rule) bool) {
+		p.rulesByID.Scan(func(_ string, rule *wire.Rule) bool { return yield(rule) })
+	}
+}
+
 // Coverage is the part of a depot that a rule's scope selects.
 type Coverage struct {
 	// Circuit is layout.NoCircuit for a charger scope.

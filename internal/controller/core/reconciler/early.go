@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+	"github.com/veltra-depots/ampgrant/pkg/charger"
 )
 
 // A large update can take seconds to arrive, and all later ones of its depot wait for it. Their safety caps and readings
@@ -18,6 +19,9 @@ import (
 // earlyConfirmationDelay is how long confirmations wait before they overtake routine updates, which leaves
 // a gap in the cap history. It is below maxConfirmationAge, so that the depot does not count as offline.
 const earlyConfirmationDelay = 1200 * time.Millisecond
+
+// capStartMargin covers a site's OfflineDelay, and the time by which firmware without steps is cut before a start.
+const capStartMargin = time.Minute
 
 // earlyState outlasts an edit.
 type earlyState struct {
@@ -28,6 +32,10 @@ type earlyState struct {
 	readings           []meter.Reading
 	readingsReceivedAt unit.Instant
 	writeNumber        uint64
+	// capStarts has the first start of the scheduled caps of each update, by its revision.
+	capStarts map[unit.Revision]unit.StoreTime
+	// edits has the early updates with an EditedDepot, in their order.
+	edits []*wire.DepotUpdate
 
 	// limits has caps and readings as of the latest Step. limitedPolicy and limitedRevision are those for which it
 	// has its caps. The first is nil if caps has changed since.
@@ -55,13 +63,29 @@ func (r *Reconciler) HandleEarlyUpdate(now unit.Instant, update *wire.DepotUpdat
 		e.readings, e.readingsReceivedAt = append(e.readings, readings...), now
 	}
 	e.writeNumber = max(e.writeNumber, update.CommittedWriteNumber)
+	if update.EditedDepot != nil {
+		e.edits = append(e.edits, update)
+	}
+	if start := unit.StoreTime(update.FirstCapStartUnixMicros); start != 0 {
+		if e.capStarts == nil {
+			e.capStarts = map[unit.Revision]unit.StoreTime{}
+		}
+		e.capStarts[unit.Revision(update.Revision)] = start
+	}
 }
 
 // HandleEarlyWideUpdate is HandleEarlyUpdate for a wire.WideRuleUpdate.BuildEarlyUpdate.
 func (r *Reconciler) HandleEarlyWideUpdate(update *wire.WideRuleUpdate) {
+	r.forgetAppliedUpdates()
+	labels, timeZone, editRevision := r.labels, r.schedule.timeZone, uint64(0)
+	for _, edit := range r.early.edits {
+		if editRevision < edit.Revision && edit.Revision <= update.Revision {
+			labels, timeZone, editRevision = edit.EditedDepot.Labels, edit.EditedDepot.TimeZone, edit.Revision
+		}
+	}
 	for _, rule := range update.PutRules {
-		isCovered := rule.Scope.Fleet || (&rules.Scope{Labels: rule.Scope.Labels}).MatchesLabels(r.labels)
-		if isCovered && update.IsRuleActive(rule, update.UtcOffsetSeconds[r.schedule.timeZone]) {
+		isCovered := rule.Scope.Fleet || (&rules.Scope{Labels: rule.Scope.Labels}).MatchesLabels(labels)
+		if isCovered && update.IsRuleActive(rule, update.UtcOffsetSeconds[timeZone]) {
 			r.addEarlyCap(rule, update.Revision)
 		}
 	}
@@ -87,6 +111,9 @@ func (r *Reconciler) HandleEarlyConfirmation(now, startedAt unit.Instant, readin
 		return false
 	}
 	defer r.recoverFailure()
+	if r.mayLeaseReachWaitingCap(unit.StoreTime(reading.GetUnixMicros())) {
+		return false
+	}
 	if e.writeNumber != 0 {
 		r.resolveWrite(now, e.writeNumber)
 	}
@@ -99,9 +126,32 @@ func (r *Reconciler) HandleEarlyConfirmation(now, startedAt unit.Instant, readin
 	return true
 }
 
+// mayLeaseReachWaitingCap reports whether a lease from a confirmation at storeTime could last until a cap of a waiting update starts.
+// The second lease in its bound allows for the charger's clock.
+func (r *Reconciler) mayLeaseReachWaitingCap(storeTime unit.StoreTime) bool {
+	if r.forgetAppliedUpdates(); len(r.early.capStarts) == 0 {
+		return false
+	}
+	var reach time.Duration
+	for index := range r.layout.Chargers {
+		config, lease := &r.layout.Chargers[index], charger.LeaseDuration
+		if config.OCPP != nil {
+			lease = time.Duration(config.OCPP.LeaseSeconds) * time.Second
+		}
+		reach = max(reach, 2*lease+config.Settle)
+	}
+	return slices.Min(slices.Collect(maps.Values(r.early.capStarts))) <= storeTime.Add(reach+capStartMargin)
+}
+
+func (r *Reconciler) forgetAppliedUpdates() {
+	maps.DeleteFunc(r.early.capStarts, func(revision unit.Revision, _ unit.StoreTime) bool { return revision <= r.shared.Revision })
+	r.early.edits = slices.DeleteFunc(r.early.edits, func(edit *wire.DepotUpdate) bool { return unit.Revision(edit.Revision) <= r.shared.Revision })
+}
+
 // recordCompleteConfirmation reports whether no early confirmation has overtaken this one.
 func (r *Reconciler) recordCompleteConfirmation(startedAt unit.Instant, completeTime unit.StoreTime) (isLatest bool) {
 	e := &r.early
+	r.forgetAppliedUpdates()
 	isLatest = r.clock.GetStoreConfirmedAt() == e.completeAt || startedAt > r.clock.GetStoreConfirmedAt()
 	if e.completeAt, e.completeTime = max(e.completeAt, startedAt), completeTime; startedAt > e.readingsReceivedAt {
 		e.readings = nil
@@ -140,6 +190,9 @@ func (r *Reconciler) combineEarlyCaps() []unit.Amps {
 	}
 	caps := slices.Repeat([]unit.Amps{policy.NoCap}, int(r.layout.GetCounterCount()))
 	for _, rule := range r.early.caps {
+		if r.hasEndedLocally(rule) {
+			continue
+		}
 		for counter, amps := range r.policy.IterateCaps(rule) {
 			caps[counter] = min(caps[counter], amps)
 		}

@@ -151,3 +151,19 @@ func TestNoLeaseIsRenewedPastTheStartOfAWaitingSafetyCap(t *testing.T) {
 	f.run(20 * time.Second)
 	require.LessOrEqual(t, f.devices["a"].GetLimit().ActiveAmps, int32(10))
 }
+
+func TestConfirmationsOvertakeAScheduledCapUntilALeaseCouldReachItsStart(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 64, "a")
+	f.run(2 * time.Second)
+	update := f.holdRules(&wire.Rule{
+		Id: "cap", Tier: "safety", Scope: &wire.Scope{Depot: "north"}, MaxAmps: new(int32(10)), StartUnixMicros: new(int64(f.readStoreClock().Add(4 * time.Minute))),
+	})
+	require.True(t, update.MayBeOvertaken())
+	for seconds := range 240 {
+		f.owner.HandleEarlyConfirmation(f.now, f.now, f.takeClockReading(), f.state.GetRevision())
+		if f.run(time.Second); seconds < 120 {
+			f.requireLimits(32)
+		}
+	}
+	require.LessOrEqual(t, f.devices["a"].GetLimit().ActiveAmps, int32(10))
+}

@@ -1,7 +1,9 @@
 package reconciler
 
 import (
+	"iter"
 	"slices"
+	"strings"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
@@ -16,6 +18,7 @@ type PreparedUpdate struct {
 	update *wire.DepotUpdate
 	// layout is set only for an edit, whose active and scheduled are new.
 	layout    *layout.Layout
+	kept      storedRules
 	active    *policy.Policy
 	scheduled schedule.Rules
 	// These two are the results of schedule.Rules.Apply.
@@ -29,8 +32,11 @@ type PreparedUpdate struct {
 
 // PrepareUpdate takes the store's next update, in a time that does not depend on the number of rules.
 func (r *Reconciler) PrepareUpdate(update *wire.DepotUpdate) *PreparedUpdate {
-	if r.failure != nil || update.Assignment != nil {
+	if r.failure != nil {
 		return &PreparedUpdate{update: update}
+	}
+	if update.Assignment != nil {
+		return &PreparedUpdate{update: update, kept: r.copyKeptRules(update)}
 	}
 	return &PreparedUpdate{
 		update: update, active: r.policy.Clone(), scheduled: r.schedule.rules.Clone(), source: r.policy, sourceBatchCount: r.policy.GetBatchCount(),
@@ -42,7 +48,7 @@ func (p *PreparedUpdate) IndexRules() {
 	defer func() { p.isIndexed = recover() == nil && p.active != nil }()
 	switch update := p.update; {
 	case update.Assignment != nil:
-		p.layout, p.active, p.scheduled = indexAssignment(update)
+		p.layout, p.active, p.scheduled = indexAssignment(update, p.kept)
 	case p.active != nil:
 		p.active.Apply(update.PutRules, listDeletedIDs(p.active, update))
 		p.scheduled, p.started, p.hasChangedSchedule = applyScheduledRules(p.scheduled, update)
@@ -69,15 +75,49 @@ func (r *Reconciler) getAssignedRules(update *wire.DepotUpdate) (*layout.Layout,
 	if p := r.findPrepared(update); p != nil {
 		return p.layout, p.active, p.scheduled
 	}
-	return indexAssignment(update)
+	return indexAssignment(update, r.copyKeptRules(update))
 }
 
-func indexAssignment(update *wire.DepotUpdate) (*layout.Layout, *policy.Policy, schedule.Rules) {
+// storedRules yields the depot's own rules as the store has sent them. Its zero value has none.
+type storedRules struct {
+	active, scheduled iter.Seq[*wire.Rule]
+}
+
+// copyKeptRules takes an update with an assignment, in a time that does not depend on the number of rules.
+func (r *Reconciler) copyKeptRules(update *wire.DepotUpdate) storedRules {
+	if !update.KeepsRules {
+		return storedRules{}
+	}
+	active, scheduled := r.policy.Clone().IterateOwnRules(), r.schedule.rules
+	if p := r.site.phases; p != nil {
+		active, scheduled = slices.Values(p.storedRules), p.storedScheduled
+	}
+	return storedRules{active, scheduled.Clone().WithWideRules(policy.WideSelection{}).Iterate()}
+}
+
+// listKeptRules returns those of previous, which may be nil, that an edit to depot keeps. See wire.DepotUpdate.KeepsRules.
+func listKeptRules(previous iter.Seq[*wire.Rule], depot *layout.Layout) (kept []*wire.Rule) {
+	if previous == nil {
+		return nil
+	}
+	for rule := range previous {
+		_, hasCharger := depot.FindCharger(rule.Scope.Charger)
+		_, hasCircuit := depot.FindCircuit(rule.Scope.Circuit)
+		hasTarget := hasCharger || hasCircuit || rule.Scope.Charger == "" && rule.Scope.Circuit == ""
+		if hasTarget && !rule.IsBudget() && !strings.HasPrefix(rule.Id, offlineRulePrefix) {
+			kept = append(kept, rule)
+		}
+	}
+	return kept
+}
+
+func indexAssignment(update *wire.DepotUpdate, previous storedRules) (*layout.Layout, *policy.Policy, schedule.Rules) {
 	depot := layout.New(update.Assignment.Depot, update.Assignment.Draining)
 	if update.Assignment.IsDelegated {
 		useConfiguredFallbacks(depot)
 	}
-	return depot, policy.New(depot, update.PutRules), schedule.NewRules(update.ScheduledRules, policy.WideSelection{})
+	active, scheduled := append(listKeptRules(previous.active, depot), update.PutRules...), append(listKeptRules(previous.scheduled, depot), update.ScheduledRules...)
+	return depot, policy.New(depot, active), schedule.NewRules(scheduled, policy.WideSelection{})
 }
 
 // listDeletedIDs returns the ids that update removes from the active rules, before it puts any.

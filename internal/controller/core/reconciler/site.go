@@ -85,7 +85,7 @@ func (r *Reconciler) switchOfflineCaps() {
 }
 
 func (r *Reconciler) handleLocalRuleChange() {
-	r.needsAllocation, r.schedule.isStale, r.charging.isOutdated = true, true, true
+	r.needsAllocation, r.schedule.isStale, r.charging.isOutdated, r.early.limitedPolicy = true, true, true, nil
 }
 
 // restoreStoredRules precedes each update, which describes a change of the rules as the store has them. The next Step alters them again if need be.

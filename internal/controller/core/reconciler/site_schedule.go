@@ -49,16 +49,26 @@ func (r *Reconciler) startLocalPhases() {
 	scheduled = slices.AppendSeq(scheduled, r.schedule.rules.WithWideRules(policy.WideSelection{}).Iterate())
 	r.schedule.rules = schedule.NewRules(scheduled, policy.WideSelection{})
 
-	// A rule that is active only because the store's clocks disagree stays so, since nobody knows when it ends (S18).
-	confirmedTime := r.clock.GetNominalStoreTime(r.clock.GetStoreConfirmedAt())
 	for _, rule := range slices.Concat(p.storedRules, active) {
-		if (rule.EndUnixMicros != nil || rule.Daily != nil) && r.mayBeActive(rule, confirmedTime.Add(-maxActivationDelay), r.getLatestTime()) {
+		if r.mayEndLocally(rule) {
 			p.timed = append(p.timed, rule)
 		}
 	}
 	p.timed = append(p.timed, slices.DeleteFunc(scheduled, func(rule *wire.Rule) bool { return r.policy.GetRule(rule.Id) != nil })...)
 	r.site.phases = p
 	r.handleLocalRuleChange()
+}
+
+// mayEndLocally takes a rule that the store has sent as active. One that is so only because
+// the store's clocks disagree stays so, since nobody knows when it ends (S18).
+func (r *Reconciler) mayEndLocally(rule *wire.Rule) bool {
+	confirmedTime := r.clock.GetNominalStoreTime(r.clock.GetStoreConfirmedAt())
+	return (rule.EndUnixMicros != nil || rule.Daily != nil) && r.mayBeActive(rule, confirmedTime.Add(-maxActivationDelay), r.getLatestTime())
+}
+
+// hasEndedLocally is for an early cap, which no update may come to end (S21).
+func (r *Reconciler) hasEndedLocally(rule *wire.Rule) bool {
+	return r.site.phases != nil && r.mayEndLocally(rule) && !r.mayBeActive(rule, r.clock.GetPassedTime(), r.getLatestTime())
 }
 
 func (r *Reconciler) getLatestTime() unit.StoreTime {
@@ -77,7 +87,7 @@ func (r *Reconciler) switchRulesLocally(now unit.Instant) {
 	if r.schedule.calendar.Uncertainty = r.getLatestTime().Sub(r.clock.GetPassedTime()); now < p.switchAt {
 		return
 	}
-	p.switchAt = now.Add(localSwitchPeriod)
+	p.switchAt, r.early.limitedPolicy = now.Add(localSwitchPeriod), nil
 	var scheduleUpdate wire.DepotUpdate
 	var started []*wire.Rule
 	var endedIDs []string

@@ -41,11 +41,11 @@ func (h *History) IncludeChange(date unit.StoreTime) {
 	}
 }
 
-// QueueOwnPuts takes the rules and the revision from before update. The first update of a session repeats the
+// QueueOwnPuts takes the rules and the revision from before update. The first update of a session, which has no date, may repeat
 // active rules, and a peak from before the cut for one of those would pass for an excess after its start.
 func (h *History) QueueOwnPuts(active *policy.Policy, revision unit.Revision, update *wire.DepotUpdate) {
 	rules := update.PutRules
-	if update.ReplaceRules {
+	if update.SavedUnixMicros == 0 {
 		rules = slices.DeleteFunc(slices.Clone(rules), func(rule *wire.Rule) bool { return active.GetRule(rule.Id).GetVersion() == rule.Version })
 	}
 	if slices.ContainsFunc(rules, (*wire.Rule).HasCapHistory) {

@@ -133,6 +133,8 @@ const (
 	UnpairedRenames = Behavior(Version5)
 	// EqualControllerShares knows neither ACTION_SET_SHARE nor idle_percents, so each controller has the same share of the depots.
 	EqualControllerShares = Behavior(Version5)
+	// EditsRepeatRules sends all rules and planning items of a depot again with each edit.
+	EditsRepeatRules = Behavior(Version5)
 	// UnselectiveHandOvers knows neither depot_ids nor successor_names in an ACTION_HAND_OVER.
 	UnselectiveHandOvers = Behavior(Version5)
 	// FactsDroppedAtOnce drops the oldest facts in the entry that overfills their queue, and knows neither dropped_facts nor defers_expiry.

@@ -105,6 +105,15 @@ func (t *Table) BuildCatchUpUpdate(depotID string, knownRevision uint64) *wire.P
 	return update
 }
 
+// BuildItemsUpdate returns the present state of some items as a depot's owner must see it, or nil without ids. It is read-only.
+func (t *Table) BuildItemsUpdate(depotID string, ids []*wire.PlanningItemId) *wire.PlanningUpdate {
+	builder := updateBuilder{table: t, byDepot: map[string]*wire.PlanningUpdate{}, isIncluded: map[string]bool{}}
+	for _, id := range ids {
+		builder.addItem(depotID, planning.Header{Kind: id.Kind, ID: id.Id}, t.GetItem(id.Kind, id.Id))
+	}
+	return builder.byDepot[depotID]
+}
+
 func (t *Table) iterateDepotItems(depotID string) iter.Seq[*wire.PlanningItem] {
 	return func(yield func(*wire.PlanningItem) bool) {
 		for key := range iteratePrefix(&t.depotItems, depotID+separator, "") {

@@ -64,18 +64,29 @@ func (c *Clock) appendEncodedRule(fields, rule []byte, header *ruleset.Header, p
 	return fields
 }
 
-// EncodeOwnRules returns the depot's active and scheduled rules, without the wide ones. It is read-only.
-func (b *Book) EncodeOwnRules(layout *fleet.Layout) (encoded []byte, latestSafetyVersion uint64) {
+// EncodeOwnRules returns the depot's active and scheduled rules, without the wide ones. Unless known is nil, it
+// leaves out those that applied to that earlier layout of the depot. It is read-only.
+func (b *Book) EncodeOwnRules(layout, known *fleet.Layout) (encoded []byte, latestSafetyVersion uint64) {
 	summary := layout.Depot.LastSummary
 	if summary == nil {
 		return nil, 0
 	}
+	var knownSlots map[string]int
+	var knownSummary *fleet.ConfigSummary
+	if known != nil {
+		knownSlots, knownSummary = known.IndexSlots(), fleet.SummarizeConfig(known.GetLastConfig())
+	}
+	isNewCircuit := func(circuit *wire.Circuit) bool {
+		return !knownSummary.IsInScope(&wire.Scope{Depot: summary.ID, Circuit: circuit.Id})
+	}
 	ids := slices.Concat(MapRanges(len(layout.Slots), func(start, end int) (ids [][]byte) {
-		if start == 0 {
+		if start == 0 && (known == nil || slices.ContainsFunc(layout.GetLastConfig().Circuits, isNewCircuit)) {
 			ids = b.Set.AppendTargetIDs(nil, ruleset.GetDepotTarget(summary.ID), ruleset.ClassAny)
 		}
 		for _, slot := range layout.Slots[start:end] {
-			ids = b.Set.AppendTargetIDs(ids, ruleset.GetChargerTarget(slot.Charger.Id), ruleset.ClassAny)
+			if _, isKnown := knownSlots[slot.Charger.Id]; !isKnown {
+				ids = b.Set.AppendTargetIDs(ids, ruleset.GetChargerTarget(slot.Charger.Id), ruleset.ClassAny)
+			}
 		}
 		return ids
 	})...)
@@ -87,7 +98,8 @@ func (b *Book) EncodeOwnRules(layout *fleet.Layout) (encoded []byte, latestSafet
 		for _, id := range ids[start:end] {
 			rule := b.Set.FindEncoded(id, &cursor)
 			header := ruleset.ReadHeader(rule)
-			if phase := b.Clock.getPhase(header.Schedule, offsetSeconds); phase != PhaseAbsent && summary.HasCircuitOf(&header) {
+			isKnown := known != nil && len(header.ChargerID) == 0 && knownSummary.HasCircuitOf(&header)
+			if phase := b.Clock.getPhase(header.Schedule, offsetSeconds); phase != PhaseAbsent && summary.HasCircuitOf(&header) && !isKnown {
 				fields, version = b.Clock.appendEncodedRule(fields, rule, &header, phase, offsetSeconds), max(version, header.ReadSafetyVersion(rule))
 			}
 		}

@@ -104,7 +104,9 @@ func TestEntriesThatConcernEveryRuleDecodeNone(t *testing.T) {
 	}
 	requireUpdate("start", applyAfter(time.Hour, &wire.Entry{}), ruleCount, 0)
 	requireUpdate("end", applyAfter(time.Hour, &wire.Entry{}), 0, ruleCount)
-	requireUpdate("edit", applyAfter(0, newEntry(t, newTopologyWrite(nil, newDepot("north", "n1", "n2")))), 0, ruleCount)
+	requireUpdate("edit", applyAfter(0, newEntry(t, newTopologyWrite(nil, newDepot("north", "n1", "n2")))), 0, 0)
+	requireUpdate("removal", applyAfter(0, newEntry(t, newTopologyWrite(nil, newDepot("north", "n2")))), 0, 0)
+	requireUpdate("return", applyAfter(0, newEntry(t, newTopologyWrite(nil, newDepot("north", "n1", "n2")))), 0, ruleCount)
 	requireUpdate("new stream", func() *wire.SessionUpdate {
 		return h.state.BuildCompleteUpdate(&wire.SessionOpen{Name: owner.Name, Incarnation: owner.Incarnation})
 	}, 0, ruleCount)

@@ -95,8 +95,8 @@ func (s *State) setOwner(depot *fleet.Depot, owner *fleet.Controller) *wire.Depo
 }
 
 // publishEdit gives an edited depot to owner. The present owner keeps its epoch, and with
-// it all that it knows of the chargers.
-func (s *State) publishEdit(depot *fleet.Depot, owner *fleet.Controller) {
+// it all that it knows of the chargers. previous is the layout from before the edit.
+func (s *State) publishEdit(depot *fleet.Depot, previous fleet.EncodedLayout, owner *fleet.Controller) {
 	if s.isReplaying(migrate.NewEpochForEachEdit) {
 		s.startEpoch(depot, owner)
 		return
@@ -108,7 +108,7 @@ func (s *State) publishEdit(depot *fleet.Depot, owner *fleet.Controller) {
 	}
 	depot.Revision, depot.LatestRuleUpdate = s.revision, nil
 	s.effects.DirectoryChanged = true
-	update := s.buildCatchUpUpdate(depot, 0)
+	update := s.buildEditUpdate(depot, previous)
 	update.SavedUnixMicros = s.rules.Clock.UnixMicros
 	s.effects.addDepotUpdate(owner, update)
 }

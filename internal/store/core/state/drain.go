@@ -21,7 +21,9 @@ func (s *State) rebuildDepots(changed *fleet.LayoutSet) {
 	for len(rebuilds) < len(changed.List) { // The list grows meanwhile.
 		rebuilds = append(rebuilds, s.releaseSlots(changed.List[len(rebuilds)], movable, changed))
 	}
+	previousLayouts := make(map[*fleet.Depot]fleet.EncodedLayout, len(rebuilds))
 	for _, rebuild := range rebuilds {
+		previousLayouts[rebuild.Layout.Depot] = rebuild.Layout.Depot.Layout
 		s.fleet.FillSlots(rebuild, movable)
 	}
 
@@ -37,12 +39,12 @@ func (s *State) rebuildDepots(changed *fleet.LayoutSet) {
 			remaining = append(remaining, layout)
 		}
 	}
-	s.publishEdits(remaining, len(remaining) < len(changed.List))
+	s.publishEdits(remaining, previousLayouts, len(remaining) < len(changed.List))
 }
 
 // publishEdits tells the owner of each rebuilt depot. Only the creation or removal
 // of a depot needs a pass over the whole fleet.
-func (s *State) publishEdits(layouts []*fleet.Layout, hasRemovedDepots bool) {
+func (s *State) publishEdits(layouts []*fleet.Layout, previousLayouts map[*fleet.Depot]fleet.EncodedLayout, hasRemovedDepots bool) {
 	if hasRemovedDepots || len(s.fleet.SortedDepots) != len(s.fleet.Depots) {
 		s.fleet.SortedDepots = maputil.GetSortedValues(s.fleet.Depots)
 	}
@@ -54,7 +56,7 @@ func (s *State) publishEdits(layouts []*fleet.Layout, hasRemovedDepots bool) {
 		newOwners = plan.Owners
 	}
 	for _, layout := range layouts {
-		s.publishEdit(layout.Depot, cmp.Or(layout.Depot.Owner, newOwners[layout.Depot]))
+		s.publishEdit(layout.Depot, previousLayouts[layout.Depot], cmp.Or(layout.Depot.Owner, newOwners[layout.Depot]))
 	}
 }
 

@@ -190,12 +190,16 @@ func (v *controllerView) applyUpdate(t testingT, update *wire.SessionUpdate) {
 			require.Greater(t, change.Assignment.EditRevision, depot.getLayoutRevision(), "only an edit repeats the assignment")
 		}
 		if change.Assignment != nil {
-			require.True(t, change.ReplaceRules)
+			require.NotEqual(t, change.ReplaceRules, change.KeepsRules)
+			require.False(t, change.KeepsRules && depot.assignment == nil, "a new epoch has no rules to keep")
 			depot.assignment = change.Assignment.CloneVT()
 		}
 		if change.Revoked {
 			delete(v.depots, change.DepotId)
 			continue
+		}
+		if update.Complete { // A site may have missed both the creation and the deletion of a rule.
+			change.DeletedRuleIds = slices.DeleteFunc(change.DeletedRuleIds, func(id string) bool { return cmp.Or(depot.ownRules[id], depot.ownScheduledRules[id]) == nil })
 		}
 		depot.applyUpdate(t, change)
 	}
@@ -221,6 +225,19 @@ func (d *depotView) applyUpdate(t testingT, change *wire.DepotUpdate) {
 	d.items = d.items.Apply(change.Planning)
 	if change.ReplaceRules {
 		d.ownRules, d.ownScheduledRules = map[string]*wire.Rule{}, map[string]*wire.Rule{}
+	}
+	if change.KeepsRules {
+		depot := layout.New(change.Assignment.Depot, change.Assignment.Draining)
+		isDropped := func(_ string, rule *wire.Rule) bool {
+			_, hasCharger := depot.FindCharger(rule.Scope.Charger)
+			_, hasCircuit := depot.FindCircuit(rule.Scope.Circuit)
+			return rule.IsBudget() || rule.Scope.Charger != "" && !hasCharger || rule.Scope.Circuit != "" && !hasCircuit
+		}
+		maps.DeleteFunc(d.ownRules, isDropped)
+		maps.DeleteFunc(d.ownScheduledRules, isDropped)
+		for _, rule := range slices.Concat(change.PutRules, change.ScheduledRules) {
+			require.Nil(t, cmp.Or(d.ownRules[rule.Id], d.ownScheduledRules[rule.Id]), "an edit repeats the rule %s", rule.Id)
+		}
 	}
 	for _, rule := range change.PutRules {
 		require.LessOrEqual(t, rule.Version, change.Revision)

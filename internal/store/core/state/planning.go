@@ -102,6 +102,15 @@ func (s *State) buildPlanningCatchUp(depot *fleet.Depot, knownRevision uint64) *
 	return s.planning.BuildCatchUpUpdate(depot.ID, knownRevision)
 }
 
+func listPlanningIDs(update *wire.PlanningUpdate) []*wire.PlanningItemId {
+	ids := slices.Clip(update.GetDeletedItems())
+	for _, item := range update.GetPutItems() {
+		header := planning.GetHeader(item)
+		ids = append(ids, &wire.PlanningItemId{Kind: header.Kind, Id: header.ID})
+	}
+	return ids
+}
+
 func (s *State) readPlanningItems(caller *wire.Token, filter *wire.PlanningFilter) *wire.ReadResult {
 	request := &plandata.Request{Fleet: (*planningFleet)(s), Caller: caller}
 	if filter.Id != "" {

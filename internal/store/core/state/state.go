@@ -51,6 +51,7 @@ type State struct {
 	capChanges  capChanges
 	planning    plandata.Table
 	passwords   passwords.Table
+	siteChanges siteChangeLog
 
 	// effects collects the output of the entry that is being applied.
 	effects *Effects
@@ -122,6 +123,7 @@ func (s *State) applyEntry(entry *wire.Entry) (*Effects, error) {
 	effects := &Effects{Results: make([]*wire.WriteResult, len(entry.Writes))}
 	effects.expectedUpdateCount = min(len(entry.Writes)+len(entry.DepotWrites), prefetchedWriteCount)
 	s.effects = effects
+	s.siteChanges.start(s.revision)
 	previousVersion := s.fleet.ClusterVersion
 	s.raiseClusterVersion(entry.FormatVersion)
 	s.advanceClock(entry.UnixMicros, entry.ZoneOffsets, entry.ClockUpdate)
@@ -173,7 +175,9 @@ func (s *State) applyEntry(entry *wire.Entry) (*Effects, error) {
 	s.publishWideUpdates()
 	for _, output := range effects.sessions {
 		output.update.Revision = s.revision
-		rulebook.DecodeFewRules(output.update)
+		if rulebook.DecodeFewRules(output.update); output.isSite {
+			s.siteChanges.recordUpdate(output.update)
+		}
 	}
 	s.releaseRuleUpdates()
 	s.effects = nil

@@ -55,7 +55,7 @@ func (s *State) publishWideUpdates() {
 		return
 	}
 	for _, controller := range s.fleet.Controllers {
-		s.effects.getOrAddSessionUpdate(controller.ID).WideUpdates = s.effects.wideUpdates
+		s.effects.getOrAddSessionUpdate(controller).WideUpdates = s.effects.wideUpdates
 	}
 }
 
