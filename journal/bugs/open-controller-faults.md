@@ -18,7 +18,7 @@ The expected failures are those seeds, the files `known_faults*_test.go` in `rec
 | OCPP chargers change gateways in a takeover | None reports its limit, so any grant may be an increase until a neighbour has accepted one (O5). [The wait is now bounded](ocpp-chargers-await-each-other.md). |
 | A slow charger applies a limit in a takeover | Its answer to the fence must include that limit (S11). |
 | Old firmware keeps a lowered fallback | If it is cut off it keeps its fallback through the start, so a higher one would break `secured`. |
-| A cap arrives during the acknowledgement of an increase | With `forbids_increase` the cut could have the whole target. But no `Status` shows whether firmware follows that field, and other firmware would then rise under a pending cap. |
+| A cap arrives during the acknowledgement of an increase | [Fixed](cut-below-target-during-acknowledgement.md) for firmware that declares `forbids_increase`. Other firmware would rise under a pending cap. |
 | A wide daily rule's end in a new time zone | Not tried. The store would have to resend all such rules with each zone, and that work has delayed safety cuts before. No cap depends on that end (`TestWideDailyRuleEndsByTheClockOfANewTimeZone`). |
 
 ## Status and history
@@ -50,7 +50,6 @@ The rows of the known faults have five causes. A fix for any would let a grant r
 | Case or seed | Cause | Why it stays |
 |---|---|---|
 | `earlier-arrival-during-standby-withdrawal` | The firmware ignores `requires_idle`. | The owner has received the same messages with and without the arrival, so only `reserve_standby` avoids it. |
-| 3536034057 | A vehicle that needs 10 A arrives while a withdrawal and then a standby grant of 6 A are on their way. The second is an increase, and so lacks `requires_idle`. | A charger keeps a pending grant that allows more than would remain, and the owner's account of discards relies on that. Not tried. |
 | 3527038962, 3528032116 | A charger is unreachable after a takeover, and counts at a ceiling with slack. | It looks the same as one that draws its ceiling. |
 | 9300001408, 13000029150 | A device is retired before a restore is confirmed, and its charger counts at its maximum. The previous release passed. | It is the cost of [counting a lost replacement](retired-device-frees-lost-replacement.md), without which a rating is overdrawn. |
 | 3546005187 | A moved charger counts under a total in both depots while it drains. | Its wiring is unknown until it has stopped. |

@@ -18,6 +18,15 @@ func (c *Charger) getMissingAmps(h *horizon) unit.Amps {
 	return max(lowerAmps-h.sums[c.authority.layout.GetChargerCounter(c.index)], 0)
 }
 
+// AwaitsMinimumBy reports whether a step at a scheduled start up to storeTime would stop the vehicle, only because its ceiling has yet to rise.
+func (c *Charger) AwaitsMinimumBy(storeTime unit.StoreTime) bool {
+	lowerAmps := c.goal.Demand.GetLowerAmps(c.config.MinAmps)
+	return slices.ContainsFunc(c.authority.horizons, func(h horizon) bool {
+		isDue := !h.From.IsAfterReadings && h.From.Nominal <= storeTime
+		return isDue && h.isCovered[c.index] && h.Targets[c.index] >= lowerAmps && c.usable.GetAmpsAt(h.From, unit.DistantPast) < lowerAmps
+	})
+}
+
 // updateAwaitingMinimum adds the charger to the end of that queue, or removes it.
 func (c *Charger) updateAwaitingMinimum() {
 	a, isAwaiting := c.authority, false

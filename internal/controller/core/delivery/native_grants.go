@@ -69,6 +69,9 @@ func (n *native) Serve(now unit.Instant, limitAmps unit.Amps) {
 
 // serveGrant sends a new grant or repeats the latest one, if either is due.
 func (n *native) serveGrant(now unit.Instant, allowedAmps unit.Amps) {
+	if n.awaitsWithdrawalBelow(allowedAmps) {
+		allowedAmps = n.GrantedAmps
+	}
 	limitAmps, hasAnchor := n.chooseLimit(now, allowedAmps)
 	if n.needsRenewalFirst(now, limitAmps) && n.sendGrant(now, n.GrantedAmps, wire.Lane_LANE_CUT) {
 		n.lease.isHeldBack = true
@@ -93,6 +96,13 @@ func (n *native) serveGrant(now unit.Instant, allowedAmps unit.Amps) {
 		n.awaitSequence(n.lease.sequence)
 		n.repeat(now, lane)
 	}
+}
+
+// awaitsWithdrawalBelow reports whether a rise to limitAmps must wait for the answer to a withdrawal. It would lack
+// requires_idle, and so lower a vehicle that has voided the withdrawal, perhaps below its minimum (P8).
+func (n *native) awaitsWithdrawalBelow(limitAmps unit.Amps) bool {
+	isPartialRise := n.GrantedAmps < limitAmps && limitAmps < n.Reported.LimitAmps
+	return isPartialRise && n.Demand.MaxAmps == 0 && n.state != Silent && n.lease.sequence > n.acknowledgedSequence && n.frame.GetGrant().GetRequiresIdle()
 }
 
 // isStoppedAfterExpiry reports whether the charger has 0 A, and discards the latest grant as expired. A grant of 0 A
@@ -167,15 +177,13 @@ func (n *native) getKnownAmps(now unit.Instant) unit.Amps {
 	if n.lease.sequence <= n.acknowledgedSequence {
 		return n.Reported.LimitAmps // The usual case, without a cache miss for the frame.
 	}
-	// An unconfirmed grant may have been lost. Under a pending cap it counts only as far as the vehicle needs it to keep charging (P8).
-	grant, certainAmps := n.frame.GetGrant(), max(n.Reported.LimitAmps, n.Demand.GetLowerAmps(n.getConfig().MinAmps))
-	if !grant.GetRequiresIdle() || !n.discardsIdleGrants() {
-		if n.Authority.IsUnderPendingCap() {
-			return min(n.getAmpsUnder(now, grant), certainAmps)
-		}
+	// If that grant was lost, forbids_increase keeps the next one from raising the limit under a pending cap.
+	if grant := n.frame.GetGrant(); !grant.GetRequiresIdle() || !n.discardsIdleGrants() {
 		return n.getAmpsUnder(now, grant)
 	}
 	// The charger discards the latest grant, and the one before it may have been lost seconds ago.
+	// So that one counts only as far as the vehicle needs it to keep charging (P8).
+	certainAmps := max(n.Reported.LimitAmps, n.Demand.GetLowerAmps(n.getConfig().MinAmps))
 	amps := min(n.getAmpsUnder(now, n.unconditionalGrant), certainAmps)
 	// The Status with the vehicle may have been on its way for 20 s, in which the charger has taken a step.
 	// The lease's anchor may have been delayed too, but not that of the steps.

@@ -46,6 +46,8 @@ type ocpp struct {
 	inheritedDraw  inheritedDraw
 	// unacceptedSince is when the oldest grant since then was issued, or unit.DistantFuture.
 	unacceptedSince unit.Instant
+	// unconditionalAmps is the limit of the latest grant without requires_idle, or at first the stored target.
+	unconditionalAmps unit.Amps
 	// stopHeldSince is when holdsBackStop began to wait, or unit.DistantFuture.
 	stopHeldSince unit.Instant
 	// lowestUnacceptedAmps is the lowest limit of the grants that the charger may have in force instead.
@@ -71,6 +73,7 @@ func newOCPP(progress Progress, now unit.Instant) *ocpp {
 	o := &ocpp{Progress: progress, unacceptedSince: unit.DistantFuture, retryAt: unit.DistantFuture, clockMissingAt: unit.DistantPast}
 	o.stopHeldSince, o.readingRequestedAt, o.samples.startedAt = unit.DistantFuture, unit.DistantFuture, now
 	o.followsRequiresIdle = true // Its gateway does.
+	o.unconditionalAmps = o.GrantedAmps
 	config := o.getConfig()
 	phaseCount := bits.OnesCount(uint(config.PhaseMask))
 	o.encoding = &chargerpb.OcppEncoding{
@@ -160,7 +163,12 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 	if o.isOwn(status.Epoch) {
 		ownSequence = status.Sequence
 	}
-	o.needsGrant = o.readDiscard(ownSequence) || o.needsGrant
+	if o.readDiscard(ownSequence) {
+		// Until the charger has accepted a grant, its reported limit of 0 A only means that none is known.
+		if o.needsGrant = true; o.accepted == nil {
+			o.GrantedAmps = o.unconditionalAmps
+		}
+	}
 	return observation
 }
 
@@ -213,6 +221,11 @@ func (o *ocpp) startConnection(now unit.Instant, status *chargerpb.Status) {
 		o.unansweredCount++
 	case o.lease.isSetup && o.status.Sequence != 0 && !o.status.Ocpp.IsSetUp && o.status.Ocpp.SetupFailure == "":
 		o.recordAbortedSetup(now)
+	}
+	// The lost answers were the fault of the last connection, so this one gets the time of a lease too. A charger
+	// that answers on none still loses its current.
+	if o.refusal == nil && !o.ignoresGrants() {
+		o.unacceptedSince = unit.DistantFuture
 	}
 }
 

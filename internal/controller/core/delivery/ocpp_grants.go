@@ -232,7 +232,9 @@ func (o *ocpp) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane, 
 	grant.RequiresIdle = a.IsTrusted() && !o.hasUnusableClock() && o.requiresIdle(terms.LimitAmps, lane)
 	grant.Epoch, grant.Sequence = uint64(epoch), uint64(sequence)
 
-	o.keepDueSteps(now)
+	if o.keepDueSteps(now); !grant.RequiresIdle {
+		o.unconditionalAmps = terms.LimitAmps
+	}
 	o.lease = ocppLease{terms, from, sequence, now, grant.Ocpp.IsSetup, a.IsTrusted(), o.needsGuard, findStepWithinLease(grant), nil, unit.Amps(grant.FallbackAmps)}
 	if len(o.inheritedSteps) > 0 {
 		// A step that does not lower the limit would take one of the profile's periods, and so move a later step forward.

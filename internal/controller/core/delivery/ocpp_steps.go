@@ -61,13 +61,17 @@ func getStepLead(config *layout.Charger) time.Duration {
 // chargers steps down, apart from a native one's margin for drift.
 func GetLongestStepLead(depot *layout.Layout) (lead time.Duration) {
 	for index := range depot.Chargers {
-		if config := &depot.Chargers[index]; config.OCPP != nil {
-			lead = max(lead, getStepLead(config))
-		} else {
-			lead = max(lead, config.Settle)
-		}
+		lead = max(lead, GetStepLead(&depot.Chargers[index]))
 	}
 	return lead
+}
+
+// GetStepLead is GetLongestStepLead for one charger.
+func GetStepLead(config *layout.Charger) time.Duration {
+	if config.OCPP != nil {
+		return getStepLead(config)
+	}
+	return config.Settle
 }
 
 // timeSteps puts steps on the charger's clock in grant, and returns them with their release times.

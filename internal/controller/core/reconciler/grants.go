@@ -1,8 +1,11 @@
 package reconciler
 
 import (
+	"time"
+
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocation"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
@@ -104,9 +107,25 @@ func (r *Reconciler) serveCharger(now unit.Instant, index int, headroomAmps unit
 	}
 }
 
+// stepRiseTimeout is the time in which the slowest neighbour confirms a lower step, and the store has the ceilings that follow.
+const stepRiseTimeout = 15 * time.Second
+
+// wouldStartBriefly reports whether a waiting vehicle could reach a step of 0 A before the neighbours have made room
+// for a higher one. It then starts once they have, because the stop would begin its minimum pause (P8).
+func (r *Reconciler) wouldStartBriefly(index int) bool {
+	progress := r.chargers[index].progress
+	if !r.schedule.hasHorizons() || progress.Demand.MaxAmps == 0 || progress.GrantedAmps > 0 || r.ledger.GetAccount(index).GetStandingLimit() > 0 {
+		return false
+	}
+	return progress.Authority.AwaitsMinimumBy(r.getLatestTime().Add(stepRiseTimeout + delivery.GetStepLead(&r.layout.Chargers[index])))
+}
+
 // chooseLimit returns the limit nearest to the target that can be granted now.
 func (r *Reconciler) chooseLimit(index int, headroomAmps unit.Amps) unit.Amps {
 	progress, targetAmps := r.chargers[index].progress, r.targets[index]
+	if r.wouldStartBriefly(index) {
+		return 0
+	}
 	limitAmps := progress.Authority.ClampLimit(min(targetAmps, r.ledger.GetAccount(index).GetExposure()+headroomAmps), progress.GrantedAmps)
 	isPaced := r.layout.Chargers[index].MinIncreaseInterval > 0
 	// An increase is partial too if the worst-case share, which bounds the grant, is still rising to the target.

@@ -87,8 +87,9 @@ var needlessStops = map[string]func(t *testing.T) *fixture{
 		f.run(4 * time.Second)
 		return f
 	},
-	"arrival just before a start": func(t *testing.T) *fixture {
-		f := newFallbackFreeFixture(t, 64, 0, 32, 0)
+	"arrival at standby current just before a start": func(t *testing.T) *fixture {
+		f := newFixture(t, reconciler.DefaultConfig, 64, "a", "b")
+		f.setDemand("b", 0)
 		f.scheduleCap("night", 16, 5*time.Second)
 		f.run(4 * time.Second)
 		f.devices["a"].linkDelay = 600 * time.Millisecond
@@ -337,16 +338,10 @@ func TestChargerThatRecoversUnannouncedGetsMeteredCurrentWithinASecond(t *testin
 	expectFault(t, isLate, "the charger keeps its worst-case share until its next renewal")
 }
 
-func TestCapCutsNoChargerBelowItsTargetDuringAnAcknowledgement(t *testing.T) {
+func TestCapCutsNoOldFirmwareBelowItsTargetDuringAnAcknowledgement(t *testing.T) {
 	f := newFallbackFreeFixture(t, 64, 0, 32, 7)
-	f.devices["a"].linkDelay, f.devices["b"].linkDelay = 50*time.Millisecond, 50*time.Millisecond
-	for f.setDemand("b", 32); f.devices["b"].GetLimit().ActiveAmps < 32; {
-		f.run(stepDuration)
-	}
-	f.clearLogs()
-	f.putCap("utility", 20)
-	f.run(2 * time.Second)
-	f.requireLimits(10, 10)
+	f.ignoreForbidsIncrease("b")
+	f.saveCapDuringAcknowledgement()
 	expectFault(t, slices.Min(f.devices["b"].limits) < 10, "b is cut below its target")
 }
 

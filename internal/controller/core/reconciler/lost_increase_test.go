@@ -29,7 +29,6 @@ func TestNoLimitRisesUnderAPendingCapAfterALostIncrease(t *testing.T) {
 	f.requireLimits(10, 10)
 }
 
-// This is no scenario file, because the time of the last grant depends on hasFleetScope.
 func TestUnansweredIncreaseFromBelowTheTargetStopsNoVehicleUnderASafetyCap(t *testing.T) {
 	for _, hasFleetScope := range []bool{false, true} {
 		s := &scenario{t: t, hasFleetScope: hasFleetScope}
@@ -39,7 +38,7 @@ func TestUnansweredIncreaseFromBelowTheTargetStopsNoVehicleUnderASafetyCap(t *te
 		} {
 			s.runLine(line + "\n")
 		}
-		require.Regexp(t, `wait 2s\s+> +0s  a=16 b=16\s+> +10ms  a=16 b=8\s+> +30ms  a=6 b=8\s+> +[68]0ms  a=8 b=8\n$`, s.output.String())
+		require.Regexp(t, `wait 2s\s+> +0s  a=16 b=16\s+> +10ms  a=16 b=8\s+> +30ms  a=8 b=8\n$`, s.output.String())
 	}
 }
 
