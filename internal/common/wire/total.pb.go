@@ -548,8 +548,8 @@ type Budget struct {
 	ClosedSiteAmps *int32 `protobuf:"varint,47,opt,name=closed_site_amps,json=closedSiteAmps,proto3,oneof" json:"closed_site_amps,omitempty"`
 	// Running vehicles keep their minimums within this cap, which amps has yet to reach. It is 0 if that is at most amps or fits_minimums is set.
 	KeptAmps int32 `protobuf:"varint,48,opt,name=kept_amps,json=keptAmps,proto3" json:"kept_amps,omitempty"`
-	// The depot's share in a division without the current that no charger is known to draw. It is absent while no depot has such current.
-	ExcusedShareAmps *int32 `protobuf:"varint,49,opt,name=excused_share_amps,json=excusedShareAmps,proto3,oneof" json:"excused_share_amps,omitempty"`
+	// The share by which the next division breaks ties, if amps does not show it: amps is still rising to it, or some depot counts at current that no charger is known to draw.
+	PendingShareAmps *int32 `protobuf:"varint,49,opt,name=pending_share_amps,json=pendingShareAmps,proto3,oneof" json:"pending_share_amps,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -738,9 +738,9 @@ func (x *Budget) GetKeptAmps() int32 {
 	return 0
 }
 
-func (x *Budget) GetExcusedShareAmps() int32 {
-	if x != nil && x.ExcusedShareAmps != nil {
-		return *x.ExcusedShareAmps
+func (x *Budget) GetPendingShareAmps() int32 {
+	if x != nil && x.PendingShareAmps != nil {
+		return *x.PendingShareAmps
 	}
 	return 0
 }
@@ -1149,10 +1149,10 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\x0foutdated_report\x18. \x01(\v2 .ampgrant.wire.v1.OutdatedReportR\x0eoutdatedReport\x12-\n" +
 	"\x10closed_site_amps\x18/ \x01(\x05H\x01R\x0eclosedSiteAmps\x88\x01\x01\x12\x1b\n" +
 	"\tkept_amps\x180 \x01(\x05R\bkeptAmps\x121\n" +
-	"\x12excused_share_amps\x181 \x01(\x05H\x02R\x10excusedShareAmps\x88\x01\x01B\x12\n" +
+	"\x12pending_share_amps\x181 \x01(\x05H\x02R\x10pendingShareAmps\x88\x01\x01B\x12\n" +
 	"\x10_undeferred_ampsB\x13\n" +
 	"\x11_closed_site_ampsB\x15\n" +
-	"\x13_excused_share_amps\"t\n" +
+	"\x13_pending_share_amps\"t\n" +
 	"\x0eOutdatedReport\x12\x1b\n" +
 	"\theld_amps\x18\x01 \x01(\x05R\bheldAmps\x12\x1d\n" +
 	"\n" +

@@ -182,9 +182,9 @@ func (m *Budget) CloneVT() *Budget {
 		tmpVal := *rhs
 		r.ClosedSiteAmps = &tmpVal
 	}
-	if rhs := m.ExcusedShareAmps; rhs != nil {
+	if rhs := m.PendingShareAmps; rhs != nil {
 		tmpVal := *rhs
-		r.ExcusedShareAmps = &tmpVal
+		r.PendingShareAmps = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -598,7 +598,7 @@ func (this *Budget) EqualVT(that *Budget) bool {
 	if this.KeptAmps != that.KeptAmps {
 		return false
 	}
-	if p, q := this.ExcusedShareAmps, that.ExcusedShareAmps; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+	if p, q := this.PendingShareAmps, that.PendingShareAmps; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1233,8 +1233,8 @@ func (m *Budget) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ExcusedShareAmps != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ExcusedShareAmps))
+	if m.PendingShareAmps != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.PendingShareAmps))
 		i--
 		dAtA[i] = 0x3
 		i--
@@ -1948,8 +1948,8 @@ func (m *Budget) SizeVT() (n int) {
 	if m.KeptAmps != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptAmps))
 	}
-	if m.ExcusedShareAmps != nil {
-		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ExcusedShareAmps))
+	if m.PendingShareAmps != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.PendingShareAmps))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3636,7 +3636,7 @@ func (m *Budget) UnmarshalVT(dAtA []byte) error {
 			}
 		case 49:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExcusedShareAmps", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingShareAmps", wireType)
 			}
 			var v int32
 			for shift := uint(0); ; shift += 7 {
@@ -3653,7 +3653,7 @@ func (m *Budget) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.ExcusedShareAmps = &v
+			m.PendingShareAmps = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -127,6 +127,14 @@ const (
 	ReachableOfflineSites = Behavior(Version5)
 	// SpareCurrentForJoiningDepots gives the first budget of a depot spare current that other depots may still hold.
 	SpareCurrentForJoiningDepots = Behavior(Version5)
+	// UnroundedMinimums gives a depot a part of a vehicle's minimum, although another depot could start a vehicle with it.
+	UnroundedMinimums = Behavior(Version5)
+	// ClosuresForgetBudgets pauses vehicles under a total for the unconfirmed ceilings of a closed site.
+	ClosuresForgetBudgets = Behavior(Version5)
+	// NoKeptAmps tells an owner nothing of a share that its budget has yet to reach, unless all minimums fit.
+	NoKeptAmps = Behavior(Version5)
+	// OutagesOmitUnlimitedLoads records an outage with the present offline limit, whatever the site cannot lower.
+	OutagesOmitUnlimitedLoads = Behavior(Version5)
 	// SimilarVehicleIDs accepts a new vehicle whose id has the key of another vehicle's.
 	SimilarVehicleIDs = Behavior(Version5)
 	// UnpairedRenames compares a renamed circuit in only some of its fields, and recognizes a removed depot only by its ids.
