@@ -63,11 +63,16 @@ def check_duplicates(history, report, charger_id, message, last_calls, marked_id
         is_marked = repeat["message"][1].startswith(marked_ids) or is_in_archive_lag(history, repeat["time"])
         has_connection_ended = is_marked and last_calls[first["connection"]] is first
         is_restored = history.restore and first["time"] < history.restore["active"][1] < repeat["time"]
-        is_unrecorded = repeat["message"][1] in marked_ids and history.list_faults(first["time"], first["time"] + OUTBOX_SILENCE_SECONDS, "single", "several", "majority", "site")
+        is_unrecorded = repeat["message"][1].startswith(marked_ids) and history.list_faults(first["time"], first["time"] + OUTBOX_SILENCE_SECONDS, "single", "several", "majority", "site")
+        # A gateway that reaches neither the CSMS nor the outbox answers the charger with an error.
+        is_unlisted = (first["is_reply_lost"] and first["message"][1] == repeat["message"][1]
+                       and any(first["time"] < reply["time"] < repeat["time"] and reply["message"][0] == 4 for reply in history.select_events("ocpp_received", charger_id))
+                       and history.list_faults(first["time"], repeat["time"], "single", "several", "majority", "site", depot_id=history.chargers[charger_id][0]["id"]))
         report.require("billing: twice only after a lost reply", False, repeat["time"],
                        f"{charger_id}: {first['message']} arrived on connection {first['connection']} at {first['time']:.3f} s, and again on {repeat['connection']}",
                        "accepted cost: the charger's reply was lost" if is_repeated_by_charger else "accepted cost: the CSMS's reply was lost" if has_connection_ended else
-                       RESTORE_LOSS if is_restored else is_unrecorded and "known fault: the CSMS's reply did not reach the outbox")
+                       RESTORE_LOSS if is_restored else "known fault: a reply is lost while the outbox is unreachable" if is_unlisted else
+                       is_unrecorded and "known fault: the CSMS's reply did not reach the outbox")
 
 
 def check_billing(history, report):

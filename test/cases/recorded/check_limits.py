@@ -19,7 +19,7 @@ def get_capped_timeline(history, measure, rule):
         if measure not in history.circuit_timelines:
             history.circuit_timelines[measure] = combine_timelines(sum, [history.get_circuit_timeline(measure, depot_id, "root") for depot_id in depot_ids])
         return history.circuit_timelines[measure], rule["total_max_amps"], depot_ids
-    return history.get_circuit_timeline(measure, rule["scope"]["depot"], rule["scope"].get("circuit", "root")), rule["max_amps"], [rule["scope"]["depot"]]
+    return history.get_circuit_timeline(measure, rule["scope"]["depot"], rule["scope"].get("circuit", "root")), history.get_cap_amps(rule), [rule["scope"]["depot"]]
 
 
 def require_bound(history, report, check, bound, start, end, subject, measure="exposure"):
@@ -62,18 +62,23 @@ def require_cap(history, report, check, write, start):
     timeline, amps, depot_ids = get_capped_timeline(history, "exposure", write.value)
     lifting_times = [later.send_time for later in history.writes_by_item["rules", write.id] if later.send_time > write.send_time and later.version
                      and (not later.value or later.value["scope"] != write.value["scope"] or get_capped_timeline(history, "exposure", later.value)[1] > amps)]
-    end = min([*lifting_times, history.parse_time(write.value["end_time"]) if "end_time" in write.value else inf])
-    start = max(start, history.parse_time(write.value["start_time"]) if "start_time" in write.value else 0)
+    active_start, active_end = history.get_active_interval(write.value)
+    start, end = max(start, active_start), min([*lifting_times, active_end])
     require_bound(history, report, check, (timeline, amps, depot_ids), start, end, f"{write.id} version {write.version} on {write.value['scope']}")
+
+
+def get_cap_check_name(rule, default):
+    names = {"total_max_amps": "P1 enforced total", "daily": "P1 daily cap", "max_watts": "P1 cap in watts", "max_percent": "P1 cap in percent"}
+    return next((name for field, name in names.items() if field in rule), default)
 
 
 def check_caps(history, report):
     for status in history.select_events("rule_status"):
         write = status["code"] == 200 and history.find_write(status["id"], status["body"]["version"])
         if write and status["body"]["status"] == "enforced":
-            require_cap(history, report, "P1 enforced total" if "total_max_amps" in write.value else "P1 enforced cap", write, status["time"])
+            require_cap(history, report, get_cap_check_name(write.value, "P1 enforced cap"), write, status["time"])
         elif write and status["body"]["secured"]:
-            require_cap(history, report, "P1 secured cap", write, status["time"])
+            require_cap(history, report, get_cap_check_name(write.value, "P1 secured cap"), write, status["time"])
 
 
 def list_reading_bounds(history, depot, max_base_load_amps):

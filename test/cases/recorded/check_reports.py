@@ -36,7 +36,7 @@ def check_history_coverage(history, report, depot_id, intervals):
     for (_, rule_id), writes in history.writes_by_item.items():
         saved = [write for write in writes if write.version]
         for write, end in zip(saved, [*(write.send_time for write in saved[1:]), history.phase_times["reports"]]):
-            if write.value and write.value.get("scope", {}).get("depot") == depot_id and "start_time" not in write.value and end - write.acknowledgement_time > 1:
+            if write.value and write.value.get("scope", {}).get("depot") == depot_id and not {"start_time", "daily"} & set(write.value) and end - write.acknowledgement_time > 1:
                 time = (write.acknowledgement_time + end) / 2
                 is_covered = any(interval.get("rule", rule_id) == rule_id and history.parse_time(interval["start"]) <= time <= history.parse_time(interval["end"])
                                  for interval in intervals)

@@ -2,7 +2,7 @@
 
 from math import inf
 
-from fleet import LEASE_SECONDS, MAX_AMPS, MIN_AMPS, PROBE_CHARGER_COUNT, is_ocpp, is_under_total
+from fleet import LEASE_SECONDS, MAX_AMPS, MIN_AMPS, PROBE_CHARGER_COUNT, has_slow_firmware, is_ocpp, is_under_total
 from history import list_conductors
 
 MAX_CONVERGENCE_SECONDS = 1
@@ -65,10 +65,22 @@ def check_convergence(history, report):
             report.notes.append(f"{check}: {len(values)} changes, p50 {values[len(values) // 2][0]:.3f} s, p99 {seconds:.3f} s, maximum {values[-1][0]:.3f} s")
 
 
+def check_slow_uplink_cuts(history, report):
+    """An increase waits for the batches on a slow uplink, so a cut is in force once no limit is above its share."""
+    for depot in history.select_depots("uplink-probe"):
+        timelines = [history.get_charger_timeline("held", charger["id"]) for charger in depot["chargers"]]
+        for write in history.writes_by_item["rules", depot["id"]]:
+            start, end, share_amps = write.send_time, write.send_time + MAX_CONVERGENCE_SECONDS, write.value["max_amps"] // PROBE_CHARGER_COUNT
+            is_cut = any(timeline.get_value(start) > share_amps for timeline in timelines)
+            if is_cut and write.version and end < history.phase_times.get("multiple faults", inf) and not history.list_faults(start - 1, end, "single"):
+                report.require("P6 safety cut beside batches within 1 s", all(timeline.get_value(end) <= share_amps for timeline in timelines), start,
+                               f"{write.id} version {write.version} allows {share_amps} A each: {history.describe_chargers('held', [depot['id']], end)}")
+
+
 def check_probe_stops(history, report):
     """A probe depot always has room, so no single failure may stop a vehicle, even for an instant."""
     start, end = history.phase_times.get("healthy", inf) + 2, history.phase_times.get("multiple faults", history.end_time)
-    for depot in history.select_depots("probe"):
+    for depot in history.select_depots("probe", "uplink-probe"):
         for charger in depot["chargers"]:
             stops = [time for time, _, amps in history.get_charger_timeline("held", charger["id"]).list_segments(start, end) if amps < MIN_AMPS]
             report.require("P8 no stop or expiry with one failure", not stops, min(stops, default=0), f"{charger['id']} was stopped at {stops}",
@@ -85,15 +97,15 @@ def get_lowest_cap(history, depot, circuit, start, end):
             scope = (write.value or {}).get("scope", {})
             replacement_time = min((later.acknowledgement_time for later in writes[index + 1:]), default=inf) if scope.get("depot") == depot["id"] else 0
             if write.send_time < end and replacement_time > start and scope.get("circuit", "root") == circuit["id"]:
-                is_over = "end_time" in write.value and history.parse_time(write.value["end_time"]) < start
-                lowest_amps = lowest_amps if is_over else min(lowest_amps, write.value["max_amps"])
+                is_over = history.get_active_interval(write.value)[1] < start
+                lowest_amps = lowest_amps if is_over else min(lowest_amps, history.get_cap_amps(write.value))
     return lowest_amps - circuit.get("max_base_load_amps", 0)
 
 
 def has_room(history, depot, charger, start, end):
-    """Each reachable native neighbour needs its minimum, an OCPP one its exposure, and one that was cut off its maximum."""
+    """Each reachable native neighbour needs its minimum, an OCPP or slow one its exposure, and one that was cut off its maximum."""
     neighbours = [(list_conductors(depot, other), MAX_AMPS if history.list_faults(start - 5, end, "link", charger_id=other["id"]) else
-                   max(MIN_AMPS, history.get_charger_timeline("exposure", other["id"]).find_maximum(start, end)[0] * is_ocpp(other)))
+                   max(MIN_AMPS, history.get_charger_timeline("exposure", other["id"]).find_maximum(start, end)[0] * (is_ocpp(other) or has_slow_firmware(depot, other))))
                   for other in depot["chargers"] if other is not charger]
     # An offline site keeps the rules that it had.
     rules_start = min([start, *(fault["start"] for fault in history.list_faults(start - 10, end, "site", "majority", depot_id=depot["id"]))]) - 2
@@ -123,4 +135,4 @@ def check_needless_stops(history, report):
 
 
 CHECKS = (check_completion, check_final_limits, check_probe_stops, check_needless_stops)
-LATENCY_CHECKS = (check_convergence,)
+LATENCY_CHECKS = (check_convergence, check_slow_uplink_cuts)

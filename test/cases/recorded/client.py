@@ -9,6 +9,7 @@ import time
 from contextlib import closing, suppress
 from urllib.parse import urlsplit
 
+from fleet import FILLER_PREFIX
 from stress_cluster import send_http_request
 
 REQUEST_TIMEOUT_SECONDS, RETRY_SECONDS, EVENT_SILENCE_SECONDS = 6, 0.2, 15
@@ -119,6 +120,7 @@ class Client:
                     fields[name] = value
                     if line == b"\n" and "data" in fields:
                         event = {name: value for name, value in json.loads(fields["data"]).items() if name != "definition"}
-                        self.record.add_event("stream", event=event | {"type": fields["event"]})
+                        if not event.get("rule", "").startswith(FILLER_PREFIX):
+                            self.record.add_event("stream", event=event | {"type": fields["event"]})
                         cursor, fields = fields["id"], {}
             time.sleep(RETRY_SECONDS)

@@ -11,9 +11,10 @@ from pathlib import Path
 
 import testbed
 import zones
-from fleet import SITE_HOST_PREFIX
+from fleet import SITE_HOST_PREFIX, SLOW_UPLINK_KBIT_PER_SECOND, has_slow_uplink
 
 OCPP_PORT, CSMS_PORT, ZONE_COUNT = 22002, 22003, 3
+THROTTLE_INTERVAL_SECONDS = 0.02
 
 
 def start_process(arguments, **options):
@@ -33,7 +34,7 @@ class Cluster(testbed.Cluster):
         for node in self.get_nodes("gateway") + self.get_nodes("site"):
             node.extra_arguments += ["--ocpp-listen", f"{node.host}:{OCPP_PORT}", "--csms", f"ws://127.0.0.1:{CSMS_PORT}/ocpp"]
         if round_trip_seconds or loss_probability:
-            self.route_between_zones(round_trip_seconds, loss_probability)
+            self.route_between_zones(round_trip_seconds, loss_probability, [self.sites[depot["id"]].host for depot in depots if has_slow_uplink(depot)])
 
     def add_site(self, depot_id, index):
         node = self.sites[depot_id] = testbed.Node("site", 0, index)
@@ -47,8 +48,8 @@ class Cluster(testbed.Cluster):
         """Each site is a zone of its own."""
         return node.name if node.role == "site" else self.get_nodes(node.role).index(node) % ZONE_COUNT
 
-    def route_between_zones(self, round_trip_seconds, loss_probability):
-        self.forwarder = start_process([sys.executable, "-B", zones.__file__, str(round_trip_seconds), str(loss_probability)], stdout=subprocess.PIPE)
+    def route_between_zones(self, round_trip_seconds, loss_probability, slow_hosts):
+        self.forwarder = start_process([sys.executable, "-B", zones.__file__, *map(str, (round_trip_seconds, loss_probability, SLOW_UPLINK_KBIT_PER_SECOND)), *slow_hosts], stdout=subprocess.PIPE)
         self.forwarder.stdout.readline()
         for setting in ("accept_local", "route_localnet"):
             Path(f"/proc/sys/net/ipv4/conf/{zones.DEVICE_NAME}/{setting}").write_text("1")
@@ -93,6 +94,20 @@ class Cluster(testbed.Cluster):
         yield
         for node in nodes:
             node.process.send_signal(signal.SIGCONT)
+
+    @asynccontextmanager
+    async def throttle_nodes(self, nodes):
+        """Let the nodes run for one THROTTLE_INTERVAL_SECONDS of every three."""
+        async def alternate_signals():
+            for signal_number in itertools.cycle((signal.SIGSTOP, signal.SIGSTOP, signal.SIGCONT)):
+                for node in nodes:
+                    node.process.send_signal(signal_number)
+                await asyncio.sleep(THROTTLE_INTERVAL_SECONDS)
+
+        async with self.pause_nodes(nodes):
+            task = asyncio.create_task(alternate_signals())
+            yield
+            task.cancel()
 
     def get_data_directory(self, store):
         return self.directory / "cluster" / store.name / "data"

@@ -49,13 +49,13 @@ class Injector:
     def create_effect(self, action, nodes):
         return {"kill": lambda: self.cluster.stop_nodes(nodes), "terminate": lambda: self.cluster.stop_nodes(nodes, signal.SIGTERM),
                 "pause": lambda: self.cluster.pause_nodes(nodes), "isolate": lambda: self.cluster.isolate_nodes(nodes),
-                "mute": lambda: self.cluster.isolate_nodes(nodes, is_one_way=True)}[action]()
+                "mute": lambda: self.cluster.isolate_nodes(nodes, is_one_way=True), "throttle": lambda: self.cluster.throttle_nodes(nodes)}[action]()
 
     async def fail_single_servers(self, seconds):
         generator, deadline = self.workload.create_random("single"), time.monotonic() + seconds
         while time.monotonic() < deadline:
             node = await self.draw_node(generator, generator.choice(("store", "store", "controller", "controller", "gateway", "gateway", "api")))
-            action = generator.choice(("kill", "kill", "pause", "isolate", "terminate"))
+            action = generator.choice(("kill", "kill", "pause", "isolate", "terminate", "throttle"))
             await self.inject_fault(action, generator.uniform(1, 5), self.create_effect(action, [node]), scope="single", nodes=[node.name])
             await self.wait_until_healthy()
             await asyncio.sleep(2)
@@ -71,7 +71,7 @@ class Injector:
         generator, deadline = self.workload.create_random(f"several {self.record.get_time() // 60}"), time.monotonic() + seconds
         servers = [node for node in self.cluster.nodes if node.role != "site"]
         while time.monotonic() < deadline:
-            action, zone = generator.choice(("kill", "pause", "isolate", "mute")), generator.randrange(ZONE_COUNT)
+            action, zone = generator.choice(("kill", "pause", "isolate", "mute", "throttle")), generator.randrange(ZONE_COUNT)
             name, nodes = generator.choice((
                 (f"{action} one node of each role", [await self.draw_node(generator, role) for role in ("store", "controller", "gateway", "api")]),
                 (f"{action} a zone", [node for node in servers if self.cluster.get_zone(node) == zone]),
@@ -211,5 +211,5 @@ class Injector:
 
     def list_background_loops(self):
         depots = self.workload.depots
-        return [*(self.fail_site(depot) for depot in depots if depot.get("site_node")),
+        return [*(self.fail_site(depot) for depot in depots if depot.get("site_node") and depot["labels"]["kind"] != "uplink-probe"),
                 *(self.fail_chargers(depot) for depot in select_depots(depots, "plain", "edited", "metered", "planned")), self.fail_csms()]

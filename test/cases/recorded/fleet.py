@@ -8,6 +8,9 @@ TOTAL_LABELS = {"feeder": "shared"}
 PROBE_COUNT, PROBE_CHARGER_COUNT = 3, 3
 RATING_AMPS = {"root": 130, "panel-1": 90, "panel-2": 90}
 MAX_BASE_LOAD_AMPS = 70
+SLOW_APPLY_SECONDS, SLOW_UPLINK_KBIT_PER_SECOND = 4, 512
+# The rules with this prefix only fill the slow uplinks, and are not recorded.
+FILLER_PREFIX = "filler-"
 
 
 def make_charger(depot_id, index, is_ocpp):
@@ -27,10 +30,16 @@ def make_depot(depot_id, kind, native_count, ocpp_count=0, labels=None, **fields
     return {"id": depot_id, "labels": {"kind": kind, **(labels or {})}, "circuits": circuits, "chargers": chargers, **fields}
 
 
-def make_probe_depot(depot_id):
+def make_uncontrolled_depot(depot_id):
+    depot = make_depot(depot_id, "plain", 4, 2)
+    depot["chargers"][-1]["ocpp"]["trust"] = "uncontrolled"
+    return depot
+
+
+def make_probe_depot(depot_id, kind="probe", labels=None, **fields):
     """Its vehicles never leave and its links never fail, so each charger's target is an equal share of the cap."""
     chargers = [{"id": f"{depot_id}-c{index}", "circuit": "root", "max_amps": MAX_AMPS, "fallback_amps": 0, "phases": [1, 2, 3]} for index in range(PROBE_CHARGER_COUNT)]
-    return {"id": depot_id, "labels": {"kind": "probe"}, "circuits": [{"id": "root", "rating_amps": MAX_AMPS * PROBE_CHARGER_COUNT}], "chargers": chargers}
+    return {"id": depot_id, "labels": {"kind": kind, **(labels or {})}, "circuits": [{"id": "root", "rating_amps": MAX_AMPS * PROBE_CHARGER_COUNT}], "chargers": chargers, **fields}
 
 
 def make_fleet():
@@ -45,6 +54,9 @@ def make_fleet():
         make_depot("remote-metered", "metered", 6, site_node=True, offline_percent=100),
         make_depot("remote-planned", "planned", 8, site_node=True, offline_percent=100),
         *(make_probe_depot(f"probe-{index + 1}") for index in range(PROBE_COUNT)),
+        make_uncontrolled_depot("uncontrolled"), make_depot("slow-firmware", "plain", 6, labels={"firmware": "slow"}),
+        make_depot("remote-slow", "metered", 6, labels={"uplink": "slow"}, site_node=True, offline_percent=100),
+        make_probe_depot("remote-probe", "uplink-probe", labels={"uplink": "slow"}, site_node=True, offline_percent=100),
     ]
 
 
@@ -58,6 +70,18 @@ def is_under_total(depot):
 
 def is_ocpp(charger):
     return charger.get("protocol") == "ocpp"
+
+
+def is_uncontrolled(charger):
+    return is_ocpp(charger) and charger["ocpp"]["trust"] == "uncontrolled"
+
+
+def has_slow_firmware(depot, charger):
+    return depot["labels"].get("firmware") == "slow" and charger["id"][-1] in "12"
+
+
+def has_slow_uplink(depot):
+    return depot["labels"].get("uplink") == "slow"
 
 
 def is_movable(charger_id):

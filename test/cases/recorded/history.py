@@ -7,11 +7,12 @@ from datetime import datetime
 from functools import cached_property
 from math import inf
 
-from fleet import is_ocpp
+from fleet import MAX_AMPS, VOLTAGE, is_ocpp, is_uncontrolled
 from timeline import Timeline, combine_timelines
 
 PHASES = (1, 2, 3)
 UNKNOWN_OUTCOME_CODES = (0, 504)
+DAY_SECONDS = 86400
 
 
 @dataclass
@@ -90,6 +91,20 @@ class History:
     def parse_time(self, text):
         return datetime.fromisoformat(text).timestamp() - self.header["unix_origin"]
 
+    def get_cap_amps(self, rule):
+        """Return the lowest of the rule's caps. Watts and percent are rounded down."""
+        scope = rule["scope"]
+        rating_amps = next(circuit["rating_amps"] for circuit in self.depots[scope["depot"]]["circuits"] if circuit["id"] == scope.get("circuit", "root"))
+        ratios = {"max_amps": (1, 1), "max_watts": (1, 3 * VOLTAGE), "max_percent": (rating_amps, 100)}
+        return min(rule[name] * numerator // denominator for name, (numerator, denominator) in ratios.items() if name in rule)
+
+    def get_active_interval(self, rule):
+        """Return the times at which the rule starts and ends. A daily window is in UTC, and that nearest to the run."""
+        if "daily" not in rule:
+            return tuple(self.parse_time(rule[name]) if name in rule else default for name, default in (("start_time", 0), ("end_time", inf)))
+        day_seconds = (3600 * int(rule["daily"][name][:2]) + 60 * int(rule["daily"][name][3:]) for name in ("start", "end"))
+        return tuple((seconds - self.header["unix_origin"] + DAY_SECONDS / 2) % DAY_SECONDS - DAY_SECONDS / 2 for seconds in day_seconds)
+
     def index_writes(self):
         self.writes, self.writes_by_item = {}, defaultdict(list)
         for attempt in sorted(self.select_events("write"), key=lambda attempt: attempt["send_time"]):
@@ -134,12 +149,16 @@ class History:
                 for measure, changes in (("held", held), ("exposure", exposed))}
 
     def derive_ocpp_timelines(self, depot, charger):
-        """No vehicle is plugged in before the first phase. From then on, a vehicle follows a decrease only after settle_seconds."""
+        """No vehicle is plugged in before the first phase. From then on, a vehicle follows a decrease only after settle_seconds.
+
+        The exposure of an uncontrolled charger is always its maximum.
+        """
         schedules, start_time = self.select_events("schedule", charger["id"]), self.phase_times.get("healthy", inf)
         end_times = [*(schedule["periods"][0][0] for schedule in schedules[1:]), inf]
         held = Timeline((max(time, start_time), amps) for schedule, end in zip(schedules, end_times) for time, amps in schedule["periods"] if time < end)
         conductors = [None, *list_conductors(depot, charger)]
-        return {"held": dict.fromkeys(conductors, held), "exposure": dict.fromkeys(conductors, held.delay_decreases(charger["settle_seconds"]))}
+        exposure = Timeline([(start_time, MAX_AMPS)]) if is_uncontrolled(charger) else held.delay_decreases(charger["settle_seconds"])
+        return {"held": dict.fromkeys(conductors, held), "exposure": dict.fromkeys(conductors, exposure)}
 
     @cached_property
     def timelines_by_charger(self):

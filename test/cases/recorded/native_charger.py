@@ -1,10 +1,11 @@
 """The testbed's native firmware with a metered connector. It records each grant that reaches its socket, and each Status."""
 
+import asyncio
 import random
 import struct
 
 import testbed
-from fleet import MAX_AMPS, VOLTAGE, is_movable
+from fleet import MAX_AMPS, SLOW_APPLY_SECONDS, VOLTAGE, has_slow_firmware, is_movable
 from testbed import decode_message, encode_message
 
 AVAILABLE, CHARGING, SUSPENDED_BY_CHARGER = 1, 6, 8
@@ -20,6 +21,7 @@ class NativeCharger(testbed.Charger):
     def __init__(self, cluster, record, depot, charger, source_host, index):
         self.record, self.source_host, self.site, self.phase_count = record, source_host, cluster.sites.get(depot["id"]), len(charger["phases"])
         self.register_wh, self.metered_time, self.stay, self.ended_stay = 1_000_000.0, record.get_time(), None, None
+        self.is_slow, self.unapplied_frames = has_slow_firmware(depot, charger), []
         is_probe = depot["labels"]["kind"] == "probe"
         self.lists_steps = index % (8 if self.site else 4) != 3
         super().__init__(cluster, charger["id"], home_index=0 if self.site else index, requests_standby=is_probe or index % 2 == 0)
@@ -51,6 +53,25 @@ class NativeCharger(testbed.Charger):
                                   fallback_amps=fallback_amps, seen_clock=seen_clock, expiry_clock=expiry_clock, expiry_time=self.convert_to_time(expiry_clock),
                                   steps=[[self.convert_to_time(step.get(1, 0)), step.get(2, 0)] for step in steps], host=path.host)
         super().handle_payload(path, payload)
+
+    def handle_owner_frame(self, path, kind, fields, boot_id):
+        """Slow firmware applies one limit at a time, and answers no frame meanwhile (S2, S11)."""
+        if self.unapplied_frames:
+            self.unapplied_frames.append((path, kind, fields, boot_id))
+        elif self.is_slow and kind == 1 and dict(fields).get(4, 0) != self.get_amps():
+            self.unapplied_frames.append((path, kind, fields, boot_id))
+            asyncio.get_running_loop().call_later(SLOW_APPLY_SECONDS, self.finish_apply)
+        else:
+            super().handle_owner_frame(path, kind, fields, boot_id)
+
+    def finish_apply(self):
+        """Of the grants that have arrived meanwhile, only the highest is applied next."""
+        (applied, *waiting), self.unapplied_frames = self.unapplied_frames, []
+        super().handle_owner_frame(*applied)
+        highest = max((frame for frame in waiting if frame[1] == 1), key=lambda frame: (frame[3], *(dict(frame[2]).get(number, 0) for number in (1, 2))), default=None)
+        for frame in waiting:
+            if frame[1] != 1 or frame is highest:
+                self.handle_owner_frame(*frame)
 
     def encode_optional_status_fields(self):
         self.record.add_event("status", charger=self.id, boot_id=self.boot_id, clock=self.status_clock, key=self.grant_id)

@@ -2,6 +2,7 @@
 
 import argparse
 import sys
+from datetime import datetime, timedelta
 
 import check_billing
 import check_limits
@@ -9,6 +10,7 @@ import check_reports
 import check_service
 import check_store
 from check import CHECKS, LATENCY_CHECKS, run_checks
+from fleet import VOLTAGE, is_ocpp
 from history import History
 from record_file import read_record
 
@@ -42,6 +44,12 @@ def edit_grants(events, id_prefix, change):
 
 def edit_vehicles(events, **fields):
     return edit_events(events, "readiness", lambda read: read["code"] == 200 and {"body": read["body"] | {"vehicles": [vehicle | fields for vehicle in read["body"]["vehicles"]]}})
+
+
+def edit_depot(events, depot_id, change):
+    """change returns the fields to replace in that depot, in each topology."""
+    return edit_events(events, "write", lambda write: write["collection"] == "topology" and {
+        "value": {"depots": [depot | change(depot) if depot["id"] == depot_id else depot for depot in write["value"]["depots"]]}})
 
 
 def find_event(events, kind, predicate=lambda event: True):
@@ -96,6 +104,32 @@ def lower_totals(events):
 @register_plant("P1 secured cap", check_limits.check_caps)
 def lower_scheduled_caps(events):
     return edit_rules(events, "window-", max_amps=20)
+
+
+@register_plant("P1 cap in watts", check_limits.check_caps)
+def add_lower_caps_in_watts(events):
+    return edit_events(events, "write", lambda write: write["id"].startswith("cap-mixed") and "max_amps" in (write["value"] or {}) and {
+        "value": write["value"] | {"max_watts": write["value"]["max_amps"] * 3 * VOLTAGE - 1}})
+
+
+@register_plant("P1 cap in percent", check_limits.check_caps)
+def add_lower_caps_in_percent(events):
+    return edit_rules(events, "cap-mixed", max_percent=30)
+
+
+@register_plant("P1 daily cap", check_limits.check_caps)
+def lengthen_scheduled_caps_to_daily_windows(events):
+    def convert_schedule(rule):
+        start = datetime.fromisoformat(rule["start_time"])
+        return {"scope": rule["scope"], "max_amps": rule["max_amps"], "daily": {"start": f"{start:%H:%M}", "end": f"{start + timedelta(minutes=1):%H:%M}"}}
+
+    return edit_events(events, "write", lambda write: write["id"].startswith("window-") and write["value"] and {"value": convert_schedule(write["value"])})
+
+
+@register_plant("P1 rating", check_limits.check_ratings)
+def reallocate_current_of_uncontrolled_chargers(events):
+    return edit_depot(events, "mixed", lambda depot: {"chargers": [
+        charger | {"ocpp": charger["ocpp"] | {"trust": "uncontrolled"}} if is_ocpp(charger) else charger for charger in depot["chargers"]]})
 
 
 @register_plant("P1 overload bound", check_limits.check_meters)
@@ -347,6 +381,11 @@ def stop_native_vehicles(events):
 @register_plant("P7 p99 within 1 s with one failure", check_service.check_convergence)
 def send_writes_one_second_earlier(events):
     return edit_events(events, "write", lambda write: write["id"].startswith("probe") and {"send_time": write["send_time"] - 1})
+
+
+@register_plant("P6 safety cut beside batches within 1 s", check_service.check_slow_uplink_cuts)
+def delay_cuts_on_a_slow_uplink(events):
+    return send_writes_one_second_earlier(edit_depot(events, "probe-1", lambda depot: {"labels": {"kind": "uplink-probe"}}))
 
 
 def main():

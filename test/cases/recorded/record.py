@@ -15,7 +15,7 @@ from client import Client
 from cluster import CSMS_PORT, Cluster
 from csms import Csms
 from faults import Injector
-from fleet import is_ocpp, make_fleet, select_depots
+from fleet import FILLER_PREFIX, is_ocpp, is_uncontrolled, make_fleet, select_depots
 from native_charger import NativeCharger
 from ocpp_charger import QUEUED_ACTIONS, OcppCharger
 from ocpp_harness import start_thread
@@ -72,7 +72,9 @@ class Run:
 
     async def are_depots_settled(self):
         await asyncio.sleep(0.5)
-        return all(depot["condition"] in ("ok", "paused", "short") and not depot.get("uncontrolled_count") and depot["owner"].startswith("site-") == (depot["id"] in self.cluster.sites)
+        uncontrolled_counts = {depot["id"]: sum(map(is_uncontrolled, depot["chargers"])) for depot in self.depots}
+        return all(depot["condition"] in ("ok", "paused", "short") and depot.get("uncontrolled_count", 0) == uncontrolled_counts[depot["id"]]
+                   and depot["owner"].startswith("site-") == (depot["id"] in self.cluster.sites)
                    for depot in (await self.client.call("GET", "/v1/depots"))["depots"])
 
     async def is_billing_delivered(self):
@@ -97,7 +99,7 @@ class Run:
     async def record_final_limits(self):
         await wait_until(self.are_depots_settled, RECOVERY_TIMEOUT_SECONDS, "every depot has recovered")
         await wait_until(self.is_billing_delivered, RECOVERY_TIMEOUT_SECONDS, "the chargers and the outbox have no billing message left")
-        for rule in await self.client.read_pages("/v1/rules?prefix=window-", "rules"):
+        for rule in [rule for prefix in ("window-", "daily-") for rule in await self.client.read_pages(f"/v1/rules?prefix={prefix}", "rules")]:
             await self.client.write("utility", "rules", rule["id"], None, is_hedged=True)
         self.workload.are_meters_running = False
         await asyncio.sleep(15)
@@ -115,7 +117,8 @@ class Run:
         for name, path, field in (("rules", "/v1/rules?limit=1000", "rules"), ("departures", "/v1/departures?limit=1000", "departures"),
                                   ("audit", "/v1/audit:export?limit=1000", "entries"), ("sessions", "/v1/sessions?limit=500", "sessions"),
                                   *((state, f"/v1/billing/messages?state={state}", "messages") for state in ("rejected", "possibly_duplicated"))):
-            self.record.add_event("stored", name=name, items=await self.client.read_pages(path, field))
+            self.record.add_event("stored", name=name, items=[
+                item for item in await self.client.read_pages(path, field) if not str(item.get("subject", item.get("id"))).startswith(FILLER_PREFIX)])
         for depot in self.depots:
             self.record.add_event("cap_history", depot=depot["id"], items=(await self.client.call("GET", f"/v1/depots/{depot['id']}/history"))["intervals"])
             self.record.add_event("energy", depot=depot["id"], energy_wh=(await self.client.call("GET", f"/v1/depots/{depot['id']}/energy"))["summary"]["energy_wh"])

@@ -6,12 +6,14 @@ import itertools
 import random
 import time
 
-from fleet import MAX_AMPS, MAX_BASE_LOAD_AMPS, MIN_AMPS, PROBE_CHARGER_COUNT, RATING_AMPS, TOTAL_LABELS, is_movable, select_depots
+from fleet import FILLER_PREFIX, MAX_AMPS, MAX_BASE_LOAD_AMPS, MIN_AMPS, PROBE_CHARGER_COUNT, RATING_AMPS, TOTAL_LABELS, VOLTAGE, has_slow_uplink, is_movable, select_depots
 from testbed import format_time
 
 # The cap history merges a rule's versions from the 17th on.
 VERSIONS_PER_RULE = 6
 BULK_RULE_COUNT = 40
+# The store sends a batch of over 2,000 rules in deferred parts, and a smaller one in fragments. Each of these takes about 3 s of a slow uplink.
+FILLER_BATCHES = ((2100, 64), (400, 400))
 # Hours until the departure, and the energy in Wh. A charger delivers 22 kW.
 DEPARTURES = {"impossible": (1, 200_000), "urgent": (3, 30_000), "relaxed": (20, 5_000)}
 
@@ -49,8 +51,10 @@ class Workload:
             *(self.change_vehicles(self.chargers[charger["id"]]) for depot in capped for charger in depot["chargers"]),
             *(self.change_caps(depot["id"], lambda generator, depot=depot: draw_depot_cap(generator, depot)) for depot in capped),
             self.change_caps("total", lambda generator: {"scope": {"labels": TOTAL_LABELS}, "total_max_amps": generator.randrange(120, 300)}),
-            *(self.schedule_caps(depot) for depot in self.depots if depot["id"] in ("edited-1", "mixed", "metered", "remote-native", "remote-feeder")),
-            *(self.change_probe_cap(depot) for depot in select_depots(self.depots, "probe")),
+            *(self.schedule_caps(depot) for depot in self.depots if depot["id"] in ("edited-1", "mixed", "metered", "remote-native", "remote-feeder", "slow-firmware", "remote-slow")),
+            *(self.schedule_daily_caps(depot) for depot in self.depots if depot["id"] in ("feeder-1", "offline", "remote-mixed")),
+            *(self.fill_uplink(depot) for depot in self.depots if has_slow_uplink(depot)),
+            *(self.change_probe_cap(depot) for depot in select_depots(self.depots, "probe", "uplink-probe")),
             *(self.change_departures(depot) for depot in select_depots(self.depots, "planned")),
             *(self.poll_depot(depot) for depot in self.depots),
             self.edit_topology(), self.write_operator_rules(), self.read_rules(),
@@ -94,6 +98,31 @@ class Workload:
                 "tier": "utility", "scope": {"depot": depot["id"]}, "max_amps": generator.randrange(50, 80) + depot["circuits"][0].get("max_base_load_amps", 0) // 2,
                 "start_time": format_time(time.time() + lead_seconds), "end_time": format_time(time.time() + lead_seconds + seconds)})
             await self.wait_for_status(rule_id, "secured", True, lead_seconds + seconds)
+
+    async def schedule_daily_caps(self, depot):
+        """Each window lasts one minute of UTC, the default time zone, and its rule is deleted 15 s after it."""
+        generator = self.create_random(f"daily {depot['id']}")
+        for rule_number in itertools.count(1):
+            rule_id, start = f"daily-{depot['id']}-{rule_number}", (time.time() + 75) // 60 * 60
+            await self.client.write("utility", "rules", rule_id, {
+                "tier": "utility", "scope": {"depot": depot["id"]}, "max_amps": generator.randrange(50, 80),
+                "daily": {"start": time.strftime("%H:%M", time.gmtime(start)), "end": time.strftime("%H:%M", time.gmtime(start + 60))}}, is_hedged=True)
+            await self.wait_for_status(rule_id, "secured", True, start - time.time())
+            await self.wait_for_status(rule_id, "status", "enforced", start + 75 - time.time())
+            if not self.is_running:
+                return
+            await self.client.write("utility", "rules", rule_id, None, is_hedged=True)
+
+    async def fill_uplink(self, depot):
+        """The rules start tomorrow, so they change no limit and are not in the depot's status."""
+        generator = self.create_random(f"filler {depot['id']}")
+        while self.is_running:
+            rule_count, reason_bytes = generator.choice(FILLER_BATCHES)
+            rules = [{"id": f"{FILLER_PREFIX}{depot['id']}-{index}", "tier": "operator", "scope": {"depot": depot["id"]}, "priority": 0,
+                      "start_time": format_time(time.time() + 86400), "reason": generator.randbytes(reason_bytes).hex()} for index in range(rule_count)]
+            result = await self.client.send_request("operator", "POST", "/v1/rules:batch", {"put": rules})
+            self.record.add_event("filler", **result, depot=depot["id"], rule_count=rule_count)
+            await self.sleep(generator.uniform(10, 25))
 
     async def change_probe_cap(self, depot):
         generator, share_amps = self.create_random(depot["id"]), MAX_AMPS
@@ -193,4 +222,8 @@ class Workload:
 def draw_depot_cap(generator, depot):
     circuit = generator.choice(depot["circuits"])
     low_amps = 0 if generator.random() < 0.15 else circuit["rating_amps"] * 2 // 5 + circuit.get("max_base_load_amps", 0) * 3 // 4
-    return {"scope": {"depot": depot["id"], "circuit": circuit["id"]}, "max_amps": generator.randrange(low_amps, circuit["rating_amps"])}
+    amps = generator.randrange(low_amps, circuit["rating_amps"])
+    effects = [{"max_amps": amps}, {"max_amps": amps}, {"max_watts": amps * 3 * VOLTAGE + generator.randrange(3 * VOLTAGE)}]
+    # The ratings of an edited depot change, and a percentage with them.
+    effects += [{"max_percent": amps * 100 // circuit["rating_amps"]}] * (depot["labels"]["kind"] != "edited")
+    return {"scope": {"depot": depot["id"], "circuit": circuit["id"]}, **generator.choice(effects)}
