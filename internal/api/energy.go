@@ -84,8 +84,8 @@ func (s *server) queryEnergy(ctx context.Context, caller *wire.Token, query *wir
 	return page, reserveAnswer(ctx, page)
 }
 
-func convertEnergy(amount *wire.EnergyAmount) client.Energy {
-	energy := client.Energy{EnergyWh: amount.GetEnergyWh(), EstimatedWh: amount.GetEstimatedWh(), UnpricedWh: amount.GetEnergyWh() - amount.GetPricedWh()}
+func convertEnergy(amount *wire.EnergyAmount, hasGap bool) client.Energy {
+	energy := client.Energy{EnergyWh: amount.GetEnergyWh(), EstimatedWh: amount.GetEstimatedWh(), UnpricedWh: amount.GetEnergyWh() - amount.GetPricedWh(), HasGap: hasGap}
 	if amount.GetPricedWh() > 0 {
 		energy.Cost, energy.Currency = new(client.RoundCost(amount.Cost)), amount.Currency
 	}
@@ -123,7 +123,7 @@ func (s *server) getEnergy(ctx context.Context, caller *wire.Token, input *energ
 	}
 	intervals := convertAll(page.Intervals, func(stored *wire.EnergyInterval) client.EnergyInterval {
 		interval := client.EnergyInterval{
-			Start: time.UnixMicro(stored.Start).UTC(), Energy: convertEnergy(stored.Amount), ChargerWatts: stored.GetChargerWatts(), TotalWatts: stored.GetTotalWatts(),
+			Start: time.UnixMicro(stored.Start).UTC(), Energy: convertEnergy(stored.Amount, stored.HasGap), ChargerWatts: stored.GetChargerWatts(), TotalWatts: stored.GetTotalWatts(),
 		}
 		if stored.BaseLoadSeconds > 0 {
 			interval.BaseLoadWatts = new(stored.GetBaseLoadWatts())
@@ -171,7 +171,7 @@ func convertSession(stored *wire.ChargingSession) client.ChargingSession {
 	session := client.ChargingSession{
 		ID: fmt.Sprintf("%s/%d/%d", stored.ChargerId, stored.ConnectorId, stored.Number), Depot: stored.DepotId, TimeZone: stored.TimeZone,
 		Charger: stored.ChargerId, Connector: stored.ConnectorId, Vehicle: stored.VehicleId,
-		State: client.SessionRunning, Start: time.UnixMicro(stored.Start).UTC(), Energy: convertEnergy(stored.Amount),
+		State: client.SessionRunning, Start: time.UnixMicro(stored.Start).UTC(), Energy: convertEnergy(stored.Amount, stored.HasGap),
 	}
 	if stored.HasEnded {
 		session.State, session.End = client.SessionFinished, time.UnixMicro(stored.LastUnixMicros).UTC()

@@ -69,10 +69,10 @@ func TestEnergyOfARemovedDepotIsServed(t *testing.T) {
 
 	var intervals, sessions bytes.Buffer
 	require.NoError(t, viewer.DownloadEnergyCSV(t.Context(), "removed", period, &intervals))
-	assert.Contains(t, intervals.String(), "\r\nremoved,2026-07-01T20:00:00.000Z,2026-07-01 22:00:00 +02:00,8000,500,8500,2000,0,0.5000,EUR,0\r\n")
+	assert.Contains(t, intervals.String(), "\r\nremoved,2026-07-01T20:00:00.000Z,2026-07-01 22:00:00 +02:00,8000,500,8500,2000,0,0.5000,EUR,0,false\r\n")
 	require.NoError(t, viewer.DownloadSessionsCSV(t.Context(), client.SessionFilter{Period: period, Charger: "c0001"}, &sessions))
 	assert.Contains(t, sessions.String(), "\r\nc0001/1/1,removed,c0001,1,'+van,finished,2026-07-01T20:00:00.000Z,2026-07-01T20:10:00.000Z,"+
-		"2026-07-01 22:00:00 +02:00,2026-07-01 22:10:00 +02:00,1000,0,0.2500,EUR,0\r\n")
+		"2026-07-01 22:00:00 +02:00,2026-07-01 22:10:00 +02:00,1000,0,0.2500,EUR,0,false\r\n")
 
 	stranger := f.createClient(client.TokenSpec{ID: "near", Role: token.RoleViewer, Labels: map[string]string{"region": "near"}})
 	_, err = stranger.GetEnergy(t.Context(), "removed", period)
@@ -116,7 +116,7 @@ func TestEnergyWithoutAnyPriceIsUnpriced(t *testing.T) {
 	session := convertSession(&wire.ChargingSession{Amount: &wire.EnergyAmount{EnergyWh: 9000}})
 	assert.EqualValues(t, 9000, session.UnpricedWh)
 	require.NoError(t, client.NewSessionCSVWriter(&output).WriteSessions([]client.ChargingSession{session}))
-	assert.Contains(t, output.String(), ",9000,0,,,9000\r\n")
+	assert.Contains(t, output.String(), ",9000,0,,,9000,false\r\n")
 }
 
 func TestAbortedExportOverHTTP10IsAnError(t *testing.T) {

@@ -136,8 +136,28 @@ func (f *eventFeed) addGap(depotID, detail string) {
 	f.page.events = append(f.page.events, client.Event{Cursor: f.cursor.String(), Type: client.EventGap, Time: time.Now().UTC(), Depot: depotID, Detail: detail})
 }
 
+// addStoredGap gives the late events the cursor of their gap.
+func (f *eventFeed) addStoredGap(stored *wire.DepotEvent) {
+	detail := "events are missing that an owner of the depot could not save in time"
+	if stored.DepotId == "" {
+		detail = deletedEventsDetail
+	}
+	f.addGap(stored.DepotId, detail)
+	gap := &f.page.events[len(f.page.events)-1]
+	for _, late := range stored.LateEvents {
+		if event := convertDepotEvent(late); f.selectsEvent(event) {
+			event.Cursor, event.Depot = gap.Cursor, gap.Depot
+			gap.LateEvents = append(gap.LateEvents, event)
+		}
+	}
+}
+
+func (f *eventFeed) selectsEvent(event client.Event) bool {
+	return f.types[event.Type] && (f.input.Charger == "" || event.Charger == f.input.Charger)
+}
+
 func (f *eventFeed) addEvent(event client.Event) {
-	if f.types[event.Type] && (f.input.Charger == "" || event.Charger == f.input.Charger) {
+	if f.selectsEvent(event) {
 		event.Cursor = f.cursor.String()
 		f.page.events = append(f.page.events, event)
 	}
@@ -175,11 +195,7 @@ func (f *eventFeed) addEvents(stored *wire.EventPage, changes *ruleChanges) {
 		}
 		switch event.Kind {
 		case wire.DepotEvent_KIND_GAP:
-			detail := "events are missing that an owner of the depot could not save in time"
-			if event.DepotId == "" {
-				detail = deletedEventsDetail
-			}
-			f.addGap(event.DepotId, detail)
+			f.addStoredGap(event)
 		case wire.DepotEvent_KIND_RULE_END:
 			f.addRuleEnd(event)
 		default:

@@ -248,3 +248,15 @@ func TestEndOfARuleIsItsDeletion(t *testing.T) {
 		assert.Equal(t, expected, texts, tier)
 	}
 }
+
+func TestGapHasTheLateEventsThatTheFilterSelects(t *testing.T) {
+	f := &eventFeed{input: &eventsInput{Charger: "n1"}, types: map[client.EventType]bool{client.EventPlugged: true}}
+	f.addStoredGap(&wire.DepotEvent{DepotId: "north", LateEvents: []*wire.DepotEvent{
+		{Kind: wire.DepotEvent_KIND_PLUG, ChargerId: "n1", State: "plugged", VehicleId: "van-1"},
+		{Kind: wire.DepotEvent_KIND_PLUG, ChargerId: "n2", State: "plugged"},
+		{Kind: wire.DepotEvent_KIND_PLUG, ChargerId: "n1"},
+	}})
+	late := f.page.events[0].LateEvents
+	require.Len(t, late, 1)
+	assert.Equal(t, []string{"north", "van-1"}, []string{late[0].Depot, late[0].Vehicle})
+}

@@ -17,6 +17,7 @@ type Energy struct {
 	Cost        *float64 `json:"cost,omitempty" doc:"At the prices of the time at which the energy was drawn. It is absent without a tariff"`
 	Currency    string   `json:"currency,omitempty" doc:"The currency of cost"`
 	UnpricedWh  int64    `json:"unpriced_wh,omitempty" doc:"The part that cost omits, because the tariff had no price for its time"`
+	HasGap      bool     `json:"has_gap,omitempty" doc:"A charger was cut off, and may not have reported all of that time. An interval may lack energy. Sessions next to this one may be missing, or be merged with it"`
 }
 
 // EnergyInterval is a quarter of an hour of a depot.
@@ -40,6 +41,7 @@ type EnergySummary struct {
 	EstimatedWh int64     `json:"estimated_wh" doc:"The part whose time is interpolated"`
 	Costs       []Cost    `json:"costs" doc:"The cost of the chargers' energy in each currency that has applied"`
 	UnpricedWh  int64     `json:"unpriced_wh" doc:"The part that costs omits"`
+	HasGap      bool      `json:"has_gap,omitempty" doc:"An interval may lack energy"`
 	PeakWatts   int64     `json:"peak_watts" doc:"The highest total_watts of an interval"`
 	PeakStart   time.Time `json:"peak_start,omitzero" doc:"The start of the first interval with peak_watts"`
 }

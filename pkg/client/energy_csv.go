@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-var energyCSVColumns = []string{"energy_wh", "estimated_wh", "cost", "currency", "unpriced_wh"}
+var energyCSVColumns = []string{"energy_wh", "estimated_wh", "cost", "currency", "unpriced_wh", "has_gap"}
 
 // RoundCost rounds to four decimal places.
 func RoundCost(amount float64) float64 {
@@ -22,6 +22,7 @@ func SummarizeEnergy(intervals []EnergyInterval) EnergySummary {
 	for _, interval := range intervals {
 		summary.EnergyWh += interval.EnergyWh
 		summary.EstimatedWh += interval.EstimatedWh
+		summary.HasGap = summary.HasGap || interval.HasGap
 		if interval.TotalWatts > summary.PeakWatts {
 			summary.PeakWatts, summary.PeakStart = interval.TotalWatts, interval.Start
 		}
@@ -46,7 +47,7 @@ func (e *Energy) appendCSVCells(cells ...string) []string {
 	if e.Cost != nil {
 		cost = strconv.FormatFloat(*e.Cost, 'f', 4, 64)
 	}
-	return append(cells, formatInteger(e.EnergyWh), formatInteger(e.EstimatedWh), cost, escapeFormula(e.Currency), formatInteger(e.UnpricedWh))
+	return append(cells, formatInteger(e.EnergyWh), formatInteger(e.EstimatedWh), cost, escapeFormula(e.Currency), formatInteger(e.UnpricedWh), strconv.FormatBool(e.HasGap))
 }
 
 // formatCSVTime returns empty cells for the zero time.

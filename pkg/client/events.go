@@ -63,6 +63,7 @@ type Event struct {
 	DepartureTime     time.Time `json:"departure_time,omitzero" doc:"When that vehicle leaves"`
 	ShortfallWh       int64     `json:"shortfall_wh,omitempty" doc:"The energy that it was forecast to lack when the risk began"`
 	Detail            string    `json:"detail,omitempty" doc:"The fault, the reason for a shortfall, what a gap lacks, or expired for a rule whose end_time has passed"`
+	LateEvents        []Event   `json:"late_events,omitempty" doc:"In a gap: those of the missing events that have arrived after newer states of their subjects, oldest first"`
 }
 
 // EventFilter selects events. A zero field selects all.

@@ -94,6 +94,9 @@ func (r *report) addEnergy(energy *client.DepotEnergy) {
 	if summary.EstimatedWh > 0 {
 		r.addLine("The time of %s is estimated, because its readings were far apart.", formatEnergy(summary.EstimatedWh))
 	}
+	if summary.HasGap {
+		r.addLine("Energy may be missing, because a charger was cut off and may not have reported all of that time.")
+	}
 	r.addRetention(energy.RetainedFrom)
 	switch count := len(energy.Intervals); {
 	case count > maxListedIntervalCount:

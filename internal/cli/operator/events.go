@@ -88,6 +88,15 @@ func printEvent(output io.Writer, event client.Event, isJSON bool) error {
 	if isJSON {
 		return json.NewEncoder(output).Encode(event)
 	}
+	lines := []string{formatEvent(event)}
+	for _, late := range event.LateEvents {
+		lines = append(lines, "  late: "+formatEvent(late))
+	}
+	_, err := fmt.Fprintln(output, strings.Join(lines, "\n"))
+	return err
+}
+
+func formatEvent(event client.Event) string {
 	words := []string{event.Time.Local().Format(time.RFC3339), string(event.Type)}
 	add := func(name string, value any, isSet bool) {
 		if isSet {
@@ -106,6 +115,5 @@ func printEvent(output io.Writer, event client.Event, isJSON bool) error {
 	add("departure_time", event.DepartureTime.Local().Format(time.RFC3339), !event.DepartureTime.IsZero())
 	add("shortfall_wh", event.ShortfallWh, event.ShortfallWh != 0)
 	add("detail", fmt.Sprintf("%q", event.Detail), event.Detail != "")
-	_, err := fmt.Fprintln(output, EscapeText(strings.Join(words, " ")))
-	return err
+	return EscapeText(strings.Join(words, " "))
 }

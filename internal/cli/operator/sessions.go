@@ -73,13 +73,21 @@ func (r *report) addSessions(list *client.SessionList) {
 	} else {
 		r.startTable("DEPOT", "CHARGER", "CONNECTOR", "VEHICLE", "START", "DURATION", "STATE", "ENERGY", "COST")
 	}
+	hasGap := false
 	for _, session := range list.Sessions {
 		duration := ""
 		if !session.End.IsZero() {
 			duration = session.End.Sub(session.Start).Round(time.Second).String()
 		}
+		state := string(session.State)
+		if session.HasGap {
+			state, hasGap = state+", gap", true
+		}
 		r.addRow(session.Depot, session.Charger, session.Connector, session.Vehicle, session.Start.In(client.LoadLocation(session.TimeZone)).Format(minuteLayout),
-			duration, session.State, formatEnergy(session.EnergyWh), formatEnergyCost(session.Energy))
+			duration, state, formatEnergy(session.EnergyWh), formatEnergyCost(session.Energy))
+	}
+	if hasGap {
+		r.addLine("Next to a gap, sessions may be missing or merged, because their charger was cut off.")
 	}
 	if list.NextAfter != "" {
 		r.addLine("There may be more; raise --limit or use --csv.")

@@ -56,6 +56,10 @@ func confineSiteCommand(control Control, depotID string, command *wire.RecordCom
 	}
 	if energy := command.GetEnergy(); energy != nil {
 		energy.MovedConnectors = nil
+		energy.ChargerIds = slices.DeleteFunc(energy.ChargerIds, func(chargerID string) bool {
+			isInDepot, _ := control.LocateCharger(chargerID, depotID)
+			return !isInDepot
+		})
 		energy.Connectors = slices.DeleteFunc(energy.Connectors, func(connector *wire.ConnectorReadings) bool {
 			_, isElsewhere := control.LocateCharger(connector.ChargerId, depotID)
 			if isElsewhere {

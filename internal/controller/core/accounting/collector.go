@@ -13,6 +13,8 @@ import (
 
 const (
 	maxConnectorCount = 64
+	// maxSilence is the longest time between two Status messages of a connected native charger, which answers each renewal of its lease.
+	maxSilence = 30 * time.Second
 	// maxAgeMicros bounds the times that a charger reports, before its Status.
 	maxAgeMicros = int64(10 * 365 * 24 * time.Hour / time.Microsecond)
 )
@@ -33,6 +35,9 @@ type Collector struct {
 	hasBacklog bool
 	// hasReported is set by the first report of the present chargers.
 	hasReported bool
+
+	// chargerIDs waits for the next report.
+	chargerIDs []string
 
 	meteredWh   int64
 	reportCount uint64
@@ -55,6 +60,8 @@ type charger struct {
 	// identifiesSessions is set once a Status has had connectors.
 	identifiesSessions bool
 	connectors         []connector
+	// statusAt is when the latest Status was received, if id is set.
+	statusAt unit.Instant
 }
 
 // removedChargers were last in the claim with epoch. Under a later one, their readings
@@ -82,6 +89,11 @@ func (c *Collector) RemoveCharger(handle int, epoch uint64) {
 	latest.chargers = append(latest.chargers, removed)
 }
 
+// ListChargers has the next call of Collect report ids as a site node's chargers. The store accepts their sessions after a move too.
+func (c *Collector) ListChargers(ids []string) {
+	c.chargerIDs, c.hasBoundary = ids, true
+}
+
 // GetMeteredWh returns the energy since each connector's first reading. It is for metrics, which tolerate its reset.
 func (c *Collector) GetMeteredWh() int64 {
 	return c.meteredWh
@@ -93,14 +105,22 @@ func (c *Collector) RecordStatus(now unit.Instant, source Charger, status *charg
 		c.chargers = append(c.chargers, charger{})
 	}
 	sender := &c.chargers[source.Handle]
-	sender.id, sender.maxWatts = source.ID, max(source.MaxWatts, 1)
+	at := statusTime{receivedAt: now, clock: status.Clock, previousAt: unit.DistantPast}
+	if sender.id != "" {
+		at.previousAt = sender.statusAt
+	}
+	// An OCPP charger queues its transactions while it is cut off.
+	at.followsSilence = status.Ocpp == nil && (sender.id == "" || now.Sub(sender.statusAt) > maxSilence)
+	sender.id, sender.maxWatts, sender.statusAt = source.ID, max(source.MaxWatts, 1), now
 	if sender.identifiesSessions = sender.identifiesSessions || len(status.Connectors) > 0 || status.Ocpp != nil; !sender.identifiesSessions {
-		c.addReading(sender.getConnector(1), reading{start: unit.DistantPast, takenAt: now, energyWh: status.SessionEnergyWh, hasEnded: status.DemandMaxAmps == 0})
+		c.addReading(sender.getConnector(1), reading{
+			start: unit.DistantPast, takenAt: now, energyWh: status.SessionEnergyWh, hasEnded: status.DemandMaxAmps == 0,
+			mayFollowGap: at.followsSilence, unobservedSince: at.previousAt,
+		})
 	}
 	for _, reported := range status.Connectors {
 		if reported.Id >= 1 && reported.Id <= maxConnectorCount {
-			at, target := statusTime{now, status.Clock}, sender.getConnector(uint32(reported.Id))
-			// An OCPP charger queues its transactions while it is cut off.
+			target := sender.getConnector(uint32(reported.Id))
 			if c.recordConnector(at, source.Handle, target, reported, findVehicle); status.Ocpp == nil && reported.Session == nil && reported.RegisterWh != nil {
 				c.recordIdleRegister(at, target, reported)
 			}
@@ -122,6 +142,9 @@ func (c *charger) getConnector(id uint32) *connector {
 type statusTime struct {
 	receivedAt unit.Instant
 	clock      int64
+	// previousAt is when this owner received the charger's previous Status, or unit.DistantPast.
+	previousAt     unit.Instant
+	followsSilence bool
 }
 
 // convert returns defaultInstant for a time that is unknown or implausible.
@@ -139,18 +162,22 @@ func (c *Collector) recordConnector(at statusTime, handle int, target *connector
 			sessionID: session.Id, start: at.convert(session.StartedAt, unit.DistantPast), takenAt: at.convert(takenAt, at.receivedAt),
 			energyWh: session.EnergyWh, vehicleID: findVehicle(session.VehicleKey),
 			startRegisterWh: session.GetStartRegisterWh(), hasRegister: session.StartRegisterWh != nil, lacksFinalReading: session.LacksFinalReading,
+			unobservedSince: at.previousAt,
 		}
 	}
 	ended := reported.EndedSessions[max(len(reported.EndedSessions)-wire.MaxRepeatedSessionCount+1, 0):]
+	// Only the list's first session lacks a predecessor. The store knows whether that one is new.
+	mayFollowGap := at.followsSilence
 	for index, session := range ended {
 		if session.Id == target.endedID && session.EnergyWh <= target.endedWh && (!session.LacksFinalReading || target.isEndedIncomplete) {
-			ended = ended[index+1:]
+			ended, mayFollowGap = ended[index+1:], false
 			break
 		}
 	}
 	for _, session := range ended {
 		if session.Id != 0 {
 			end := newReading(session, session.EndedAt)
+			end.mayFollowGap, mayFollowGap = mayFollowGap, false
 			end.hasEnded, target.endedID, target.endedWh, target.isEndedIncomplete = true, session.Id, session.EnergyWh, session.LacksFinalReading
 			c.addReading(target, end)
 			c.noteEnd(handle, target, end)
@@ -159,6 +186,7 @@ func (c *Collector) recordConnector(at statusTime, handle int, target *connector
 	target.wasReported = true
 	if session := reported.Session; session.GetId() != 0 && session.Id != target.endedID {
 		next := newReading(session, session.SampledAt)
+		next.mayFollowGap = mayFollowGap
 		if !next.hasRegister && !reported.HasStartRegisters && reported.RegisterWh != nil && reported.RegisterSampledAt == session.SampledAt {
 			next.hasRegister, next.startRegisterWh = true, *reported.RegisterWh-session.EnergyWh
 		}

@@ -19,6 +19,9 @@ type reading struct {
 	vehicleID                     string
 	hasEnded, hasRegister, isIdle bool
 	lacksFinalReading             bool
+	// mayFollowGap is set if the charger may have had unreported sessions since unobservedSince. That is unit.DistantPast before the first Status.
+	mayFollowGap    bool
+	unobservedSince unit.Instant
 }
 
 // connector keeps only the readings that the store needs: a session's first and last, and those on both sides of an interval's end.
@@ -59,7 +62,7 @@ func (c *Collector) addReading(target *connector, next reading) {
 	} else if target.hasLatest && !next.hasEnded && next.start >= latest.start {
 		c.meteredWh += next.energyWh
 	}
-	isBoundary := !isSameSession || riseWh < 0 || next.hasEnded != latest.hasEnded || next.lacksFinalReading != latest.lacksFinalReading
+	isBoundary := !isSameSession || riseWh < 0 || next.hasEnded != latest.hasEnded || next.lacksFinalReading != latest.lacksFinalReading || next.mayFollowGap
 	start := c.getIntervalStart(next.takenAt)
 	isNextInterval := c.getIntervalStart(latest.takenAt) != start
 	// The store divides a rise evenly over the time since the previous reading that it has, so it needs the end of a pause.
@@ -96,5 +99,5 @@ func (c *connector) queueReading(next reading) {
 }
 
 func (r reading) isContinuedBy(next reading) bool {
-	return !r.hasEnded && next.sessionID == r.sessionID && next.energyWh >= r.energyWh
+	return !r.hasEnded && next.sessionID == r.sessionID && next.energyWh >= r.energyWh && !next.mayFollowGap && !r.mayFollowGap
 }

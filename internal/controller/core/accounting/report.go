@@ -81,6 +81,7 @@ func (c *Collector) Collect(sample Sample, mode Mode) *wire.EnergyReport {
 	if !c.hasReported {
 		c.reportedAt = now.Add(-time.Duration(sample.DepotHash) * time.Millisecond % reportPeriod)
 	}
+	report.ChargerIds, c.chargerIDs = c.chargerIDs, nil
 	c.baseLoads, c.hasBoundary, c.hasReported = nil, false, true
 	c.hasBacklog = c.takeReadings(report, c.chargers, isPeriodic)
 	return report
@@ -138,6 +139,11 @@ func (c *Collector) encodeReading(source reading, maxUnixMicros int64) *wire.Ses
 	}
 	if source.start != unit.DistantPast {
 		encoded.Start = max(min(c.convertInstant(source.start), encoded.UnixMicros), 0)
+	}
+	if source.mayFollowGap {
+		if encoded.UnobservedSince = new(int64); source.unobservedSince != unit.DistantPast {
+			*encoded.UnobservedSince = max(c.convertInstant(source.unobservedSince), 1)
+		}
 	}
 	if source.hasRegister {
 		encoded.StartRegisterWh = new(source.startRegisterWh)

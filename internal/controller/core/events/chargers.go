@@ -63,8 +63,8 @@ func (t *Tracker) SetLayout(storeTime unit.StoreTime, depot *layout.Layout) {
 func (t *Tracker) ObserveCharger(storeTime unit.StoreTime, index int, charger Charger, findVehicleID func(vehicleKey []byte) string) {
 	known, id := &t.chargers[index], t.layout.Chargers[index].ID
 	if isFaulted := charger.Fault != ""; !charger.IsFaultUnknown && (len(known.connectors) == 0 && !charger.AwaitsConnectors || isFaulted != known.isFaulted) {
+		t.queueFault(storeTime, Subject{ID: id}, known.isFaulted, isFaulted).Text = charger.Fault
 		known.isFaulted = isFaulted
-		t.queueState(wire.DepotEvent_KIND_FAULT, storeTime, Subject{ID: id}, newState("faulted", isFaulted, 0)).Text = charger.Fault
 	}
 	if charger.AwaitsConnectors {
 		return
@@ -94,13 +94,20 @@ func (t *Tracker) ObserveCharger(storeTime unit.StoreTime, index int, charger Ch
 		if hasMissedSession || previous == nil || previous.isPlugged != states.isPlugged || previous.sessionID != states.sessionID {
 			event := t.queueState(wire.DepotEvent_KIND_PLUG, storeTime, subject, newState("plugged", states.isPlugged, states.sessionID))
 			event.VehicleId = findVehicleID(reported.GetSession().GetVehicleKey())
+			event.PreviousState = newState("plugged", hasMissedSession || previous != nil && previous.isPlugged, 0).Name
 		}
 		if wasReported := previous != nil && previous.isReported; wasReported != states.isReported || wasReported && previous.isFaulted != states.isFaulted {
-			t.queueState(wire.DepotEvent_KIND_FAULT, storeTime, subject, newState("faulted", states.isFaulted, 0)).Text = connectors.CleanText(reported.GetFaultCode())
+			t.queueFault(storeTime, subject, wasReported && previous.isFaulted, states.isFaulted).Text = connectors.CleanText(reported.GetFaultCode())
 		}
 	}
 	t.endConnectors(storeTime, id, known.connectors, current)
 	known.connectors = append(known.connectors[:0], current...)
+}
+
+func (t *Tracker) queueFault(storeTime unit.StoreTime, subject Subject, wasFaulted, isFaulted bool) *wire.DepotEvent {
+	event := t.queueState(wire.DepotEvent_KIND_FAULT, storeTime, subject, newState("faulted", isFaulted, 0))
+	event.PreviousState = newState("faulted", wasFaulted, 0).Name
+	return event
 }
 
 // queueMissedSessions reports the arrivals of the sessions that no round has seen. The store ends each at the next state. previous may be nil.

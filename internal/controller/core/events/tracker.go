@@ -87,7 +87,11 @@ func (r *Round) Observe(subject Subject, state State) *wire.DepotEvent {
 	if r.observedCount++; isKnown && previous.State == state {
 		return nil
 	}
-	return r.queueState(subject, state)
+	event := r.queueState(subject, state)
+	if previous.State != inheritedState {
+		event.PreviousState = previous.Name
+	}
+	return event
 }
 
 // Retain keeps the state of a subject that cannot be judged in this round.
@@ -108,7 +112,9 @@ func (r *Round) Finish() {
 	for _, subject := range slices.SortedFunc(maps.Keys(r.states), compareSubjects) {
 		if previous := r.states[subject]; previous.roundNumber != r.number {
 			delete(r.states, subject)
-			r.queueState(subject, State{})
+			if event := r.queueState(subject, State{}); previous.State != inheritedState {
+				event.PreviousState = previous.Name
+			}
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/planning"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/accounting"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
@@ -52,6 +53,7 @@ func (r *Reconciler) CollectEnergy(now unit.Instant, mode accounting.Mode) *wire
 	if reading := r.meters.readings.Find(r.layout.Root); reading != nil && reading.State == meter.Valid {
 		sample.HasBaseLoad, sample.BaseLoadWatts = true, reading.ResolveNetWatts(r.layout.Voltage)
 	}
+	r.listSiteChargers(now)
 	report := r.energy.Collect(sample, mode)
 	if report != nil {
 		report.DepotId, report.Epoch = r.depotID, cmp.Or(report.Epoch, r.GetClaim().Epoch)
@@ -59,6 +61,27 @@ func (r *Reconciler) CollectEnergy(now unit.Instant, mode accounting.Mode) *wire
 		accounting.AddPrices(report, r.charging.items, r.getLocation())
 	}
 	return report
+}
+
+// chargerListPeriod repeats a site node's list of chargers, which the record store ignores until the cluster is finalized.
+const chargerListPeriod = time.Hour
+
+// chargerListing describes the latest call of Collector.ListChargers.
+type chargerListing struct {
+	layout   *layout.Layout
+	listedAt unit.Instant
+}
+
+func (r *Reconciler) listSiteChargers(now unit.Instant) {
+	if !r.layout.HasSite || r.chargerListing.layout == r.layout && now.Sub(r.chargerListing.listedAt) < chargerListPeriod {
+		return
+	}
+	ids := make([]string, len(r.layout.Chargers))
+	for index := range ids {
+		ids[index] = r.layout.Chargers[index].ID
+	}
+	r.energy.ListChargers(ids)
+	r.chargerListing = chargerListing{r.layout, now}
 }
 
 func (r *Reconciler) buildContext() *wire.DepotContext {

@@ -99,6 +99,7 @@ type Reconciler struct {
 	history                         report.History
 	charging                        chargingState
 	energy                          accounting.Collector
+	chargerListing                  chargerListing
 	capWatch                        capWatch
 	site                            siteState
 	early                           earlyState

@@ -86,6 +86,7 @@ func (b *Batch) MergeReports() (energy *wire.EnergyReport, events *wire.EventRep
 				next.Currency, next.Prices = energy.GetCurrency(), energy.GetPrices()
 			}
 			next.BaseLoads, next.Connectors = append(energy.GetBaseLoads(), next.BaseLoads...), append(energy.GetConnectors(), next.Connectors...)
+			next.ChargerIds = append(energy.GetChargerIds(), next.ChargerIds...)
 			energy = next
 		}
 	}

@@ -39,6 +39,9 @@ func Apply(store kv.Writer, formatVersion uint32, retention Retention, report *w
 			return err
 		}
 	}
+	if err := a.recordSiteChargers(); err != nil {
+		return err
+	}
 	if err := a.applyMovedConnectors(); err != nil {
 		return err
 	}
@@ -82,6 +85,7 @@ func (a *application) writeIntervals() error {
 			addAmount(interval.Amount, addition.Amount)
 			interval.BaseLoadWattSeconds += addition.BaseLoadWattSeconds
 			interval.BaseLoadSeconds += addition.BaseLoadSeconds
+			interval.HasGap = interval.HasGap || addition.HasGap
 		})
 		if err != nil {
 			return err

@@ -53,7 +53,7 @@ func (u *connectorUpdate) applyOwnerChange() error {
 	if u.report.Epoch == u.account.Epoch || migrate.NoLateReports.AppliesTo(u.formatVersion) {
 		return nil
 	}
-	unidentified := slices.DeleteFunc(slices.Clone(u.connector.Readings), func(reading *wire.SessionReading) bool { return reading.SessionId != 0 })
+	unidentified := u.listUnidentifiedReadings()
 	switch {
 	case len(unidentified) == 0:
 		return nil
@@ -61,6 +61,10 @@ func (u *connectorUpdate) applyOwnerChange() error {
 		return u.applyLateReadings(unidentified)
 	}
 	return u.recordHandover(unidentified[0])
+}
+
+func (u *connectorUpdate) listUnidentifiedReadings() []*wire.SessionReading {
+	return slices.DeleteFunc(slices.Clone(u.connector.Readings), func(reading *wire.SessionReading) bool { return reading.SessionId != 0 })
 }
 
 func (u *connectorUpdate) recordHandover(first *wire.SessionReading) error {
@@ -83,6 +87,9 @@ func (u *connectorUpdate) applyLateReadings(readings []*wire.SessionReading) err
 		}
 		handover := stored.Handovers[index]
 		if cmp.Or(cmp.Compare(u.report.Epoch, handover.FormerEpoch), cmp.Compare(u.report.Number, handover.FormerNumber)) <= 0 {
+			return nil
+		}
+		if u.isMoved && handover.FormerSession != nil && handover.FormerSession.DepotId != u.report.DepotId { // D12
 			return nil
 		}
 		handover.FormerEpoch, handover.FormerNumber = u.report.Epoch, u.report.Number

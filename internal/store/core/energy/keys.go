@@ -15,6 +15,7 @@ const (
 	formerPrefix    = "ef"
 	handoverPrefix  = "eh"
 	intervalPrefix  = "ei"
+	memberPrefix    = "em"
 	sessionPrefix   = "es"
 	usagePrefix     = "eu"
 	contextPrefix   = "ex"

@@ -81,32 +81,86 @@ func (u *connectorUpdate) recordFormerDepot() {
 	}
 }
 
-// applyMovedConnectors counts the sessions that have an id in the site's depot, if that has had an earlier one at their connector.
-// It changes no other depot's session, and no register (D12).
+func (a *application) buildMemberKey(chargerID string) []byte {
+	return append(appendID([]byte(memberPrefix), a.report.DepotId), chargerID...)
+}
+
+// recordSiteChargers saves which chargers a site's depot has had.
+func (a *application) recordSiteChargers() error {
+	if migrate.NoLateSessions.AppliesTo(a.formatVersion) {
+		return nil
+	}
+	for _, chargerID := range a.report.ChargerIds {
+		if _, err := kv.WriteMessage(a.store, a.buildMemberKey(chargerID), &wire.DepotAccount{Epoch: a.report.Epoch}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// hasHadCharger reports whether the report's depot has listed the connector's charger, or has had a session at it.
+func (u *connectorUpdate) hasHadCharger() (bool, error) {
+	isOwn := func(known *wire.SessionAccount) bool { return known.DepotId == u.report.DepotId }
+	if slices.Contains(u.account.FormerDepotIds, u.report.DepotId) || slices.ContainsFunc(u.account.Sessions, isOwn) {
+		return true, nil
+	}
+	listing := &wire.DepotAccount{}
+	_, err := kv.ReadMessage(u.store, u.buildMemberKey(u.connector.ChargerId), listing)
+	return listing.Epoch != 0, err
+}
+
+// applyMovedConnectors counts their sessions in the site's depot, if that has had their charger.
+// It changes no other depot's session, no register, and not the position of an account (D12).
 func (a *application) applyMovedConnectors() error {
 	if migrate.NoLateSessions.AppliesTo(a.formatVersion) {
 		return nil
 	}
 	for _, connector := range a.report.MovedConnectors {
-		key, u := buildConnectorKey(connectorPrefix, connector), connectorUpdate{application: a, connector: connector, account: &wire.ConnectorAccount{}, isOvertaken: true}
-		if _, err := kv.ReadMessage(a.store, key, u.account); err != nil {
+		u := connectorUpdate{application: a, connector: connector.CloneVT(), account: &wire.ConnectorAccount{}, isOvertaken: true, isMoved: true}
+		if err := u.applyMovedConnector(); err != nil {
 			return err
 		}
-		isOwn := func(known *wire.SessionAccount) bool { return known.DepotId == a.report.DepotId }
-		if !slices.Contains(u.account.FormerDepotIds, a.report.DepotId) && !slices.ContainsFunc(u.account.Sessions, isOwn) {
+	}
+	return nil
+}
+
+func (u *connectorUpdate) applyMovedConnector() error {
+	key := buildConnectorKey(connectorPrefix, u.connector)
+	if _, err := kv.ReadMessage(u.store, key, u.account); err != nil {
+		return err
+	}
+	if hasHadCharger, err := u.hasHadCharger(); err != nil || !hasHadCharger {
+		return err
+	}
+	for _, reading := range u.connector.Readings {
+		if reading.StartRegisterWh = nil; reading.SessionId == 0 || u.concernsOtherDepot(reading) {
 			continue
 		}
-		for _, reading := range connector.Readings {
-			if reading.SessionId == 0 || u.concernsOtherDepot(reading) {
-				continue
-			}
-			reading = reading.CloneVT()
-			reading.StartRegisterWh = nil
-			if err := u.applyIdentifiedReading(reading); err != nil {
-				return err
-			}
+		if err := u.applyIdentifiedReading(reading); err != nil {
+			return err
 		}
-		if _, err := kv.WriteMessage(a.store, key, u.account); err != nil {
+	}
+	if err := u.applyMovedReadings(u.listUnidentifiedReadings()); err != nil {
+		return err
+	}
+	_, err := kv.WriteMessage(u.store, key, u.account)
+	return err
+}
+
+// applyMovedReadings takes those without an id. They precede the readings of the new depot, if that has had any.
+func (u *connectorUpdate) applyMovedReadings(readings []*wire.SessionReading) error {
+	if len(readings) == 0 {
+		return nil
+	}
+	if u.report.Epoch < u.account.Epoch {
+		return u.applyLateReadings(readings)
+	}
+	if latest := u.getLatest(); latest != nil && latest.DepotId != u.report.DepotId {
+		return nil
+	}
+	u.isOvertaken = false
+	for _, reading := range readings {
+		if err := u.applyUnidentifiedReading(reading); err != nil {
 			return err
 		}
 	}

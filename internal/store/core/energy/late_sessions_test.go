@@ -1,13 +1,12 @@
 package energy
 
 import (
-	"errors"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
-	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 // newSessionReading returns the end of a connector's session number. Each lasts 30 minutes, and has 100 Wh more than the one before.
@@ -90,15 +89,61 @@ func TestSiteChangesNoSessionOfAnotherDepot(t *testing.T) {
 	}
 }
 
+// listCharger sends the report by which the site of the depot "north" lists its charger.
+func (f *fixture) listCharger() {
+	report := f.buildReport(0)
+	report.Connectors, report.ChargerIds = nil, []string{"c1"}
+	f.applyReport(report)
+}
+
+func (f *fixture) buildMovedReport(minute int, readings ...*wire.SessionReading) *wire.EnergyReport {
+	report := f.buildReport(minute, readings...)
+	report.Connectors, report.MovedConnectors = nil, report.Connectors
+	return report
+}
+
 func TestFirstSessionOfAConnectorOutlastsItsMove(t *testing.T) {
 	f := newFixture(t)
-	report := f.buildReport(70, newSessionReading(1, false))
-	report.Connectors, report.MovedConnectors = nil, report.Connectors
-	f.applyReport(report)
+	f.listCharger()
+	f.applyReport(f.buildMovedReport(70, newSessionReading(1, false)))
+	assert.Equal(t, []int64{100}, f.listSessionWh())
+}
 
-	var failure error
-	if len(f.listSessions()) == 0 {
-		failure = errors.New("the session is missing")
+func TestSessionsWithoutAnIDOutlastTheirMove(t *testing.T) {
+	for _, isSpoolFirst := range []bool{false, true} {
+		f := newFixture(t)
+		f.listCharger()
+		f.sendReadings(10, newUnidentifiedReading(10, 300))
+		spool := []*wire.EnergyReport{
+			f.buildMovedReport(40, markEnded(newUnidentifiedReading(30, 2500)), newUnidentifiedReading(40, 0)),
+			f.buildMovedReport(70, markEnded(newUnidentifiedReading(60, 4000)), markEnded(newUnidentifiedReading(70, 0))),
+		}
+		f.template.DepotId, f.template.Epoch = "south", 11
+		south := []*wire.EnergyReport{f.buildReport(100, markEnded(newUnidentifiedReading(90, 0)), newUnidentifiedReading(100, 700))}
+		if !isSpoolFirst {
+			spool, south = south, spool
+		}
+		for _, report := range slices.Concat(spool, south, spool) {
+			f.applyReport(report)
+		}
+		_, southWh := f.readIntervalWh("south")
+		assert.Equal(t, []int64{2500, 4000, 700}, f.listSessionWh(), "isSpoolFirst %t", isSpoolFirst)
+		assert.Equal(t, []int64{6500, 700}, []int64{f.sumIntervalWh(), southWh}, "isSpoolFirst %t", isSpoolFirst)
 	}
-	knownbug.ExpectFailure(t, "first-session-of-a-moved-charger", "session is missing", failure)
+}
+
+func TestSiteChangesNoSessionWithoutAnIDOfAnotherDepot(t *testing.T) {
+	for _, forgedEpoch := range []uint64{10, 11, 12, 13} {
+		f := newFixture(t)
+		f.listCharger()
+		f.template.DepotId = "south"
+		for f.template.Epoch = 11; f.template.Epoch <= 12; f.template.Epoch++ {
+			f.sendReadings(int(10*f.template.Epoch), newUnidentifiedReading(int(10*f.template.Epoch), int64(100*f.template.Epoch)))
+		}
+		f.template.DepotId, f.template.Epoch = "north", forgedEpoch
+		f.applyReport(f.buildMovedReport(125, markEnded(newUnidentifiedReading(115, 9000)), newUnidentifiedReading(116, 0)))
+		f.template.DepotId, f.template.Epoch = "south", 12
+		f.sendReadings(130, newUnidentifiedReading(130, 1300))
+		assert.Equal(t, []int64{1300}, f.listSessionWh(), "epoch %d", forgedEpoch)
+	}
 }

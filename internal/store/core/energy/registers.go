@@ -94,7 +94,7 @@ func (u *connectorUpdate) settleSessions(endIndex int, registerWh, end int64) {
 	if missedWh < 0 || float64(missedWh) > float64(u.connector.MaxWatts)*duration.Hours() {
 		return
 	}
-	if idle != nil {
+	if u.missedWh += missedWh; idle != nil {
 		idle.IsSettled = true
 	}
 	for _, session := range u.account.Sessions[first:endIndex] {

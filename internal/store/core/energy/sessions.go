@@ -17,6 +17,11 @@ type connectorUpdate struct {
 	account   *wire.ConnectorAccount
 	// isOvertaken is set if this report or a later one has already had the connector.
 	isOvertaken bool
+	// isMoved is set for an element of the report's MovedConnectors.
+	isMoved bool
+	gaps    []gap
+	// missedWh is what the registers have shown beyond the sessions.
+	missedWh int64
 }
 
 func (a *application) applyConnector(connector *wire.ConnectorReadings) error {
@@ -39,10 +44,17 @@ func (a *application) applyConnector(connector *wire.ConnectorReadings) error {
 		if reading.SessionId == 0 {
 			apply = u.applyUnidentifiedReading
 		}
+		found, hasGap := u.findGap(reading)
 		if err := apply(reading); err != nil {
 			return err
 		}
+		if found.session = u.getLatest(); hasGap {
+			u.gaps = append(u.gaps, found)
+		}
 		u.applyIdleReadings(idleReadings[index+1])
+	}
+	if err := u.markGaps(); err != nil {
+		return err
 	}
 	_, err := kv.WriteMessage(a.store, key, u.account)
 	return err

@@ -2,7 +2,7 @@
 //
 // Owners report states, and the log gets an event only where one differs from the subject's stored state.
 // So a new owner can report all that it sees, and repeats no event of its predecessor. A former owner's late
-// report counts for the chargers that no later owner has reported. Its other changes become a gap. See journal/events.md.
+// report counts for the chargers that no later owner has reported. Its other changes are listed in a gap. See journal/events.md.
 package eventlog
 
 import (
@@ -54,6 +54,8 @@ func Validate(report *wire.EventReport) error {
 		return errors.New("the event report lacks its epoch or number")
 	case slices.ContainsFunc(report.Events, func(event *wire.DepotEvent) bool { return event.Kind <= 0 || event.Kind > wire.DepotEvent_KIND_GAP }):
 		return errors.New("an event is of a kind that this build does not know")
+	case slices.ContainsFunc(report.Events, func(event *wire.DepotEvent) bool { return len(event.LateEvents)+len(event.CoveredDepots) > 0 }):
+		return errors.New("an event has late_events or covered_depots, which only the store may set")
 	}
 	return nil
 }
@@ -67,6 +69,9 @@ type application struct {
 	takesLateReports bool
 	// isLate is set if a later owner has reported, and hasDroppedChange once that has superseded a change in this report.
 	isLate, hasDroppedChange bool
+	// lateEvents has the superseded changes, and lateStates the last state of each of their subjects, by its key.
+	lateEvents []*wire.DepotEvent
+	lateStates map[string]*wire.DepotEvent
 }
 
 func newApplication(store kv.Writer, formatVersion uint32, report *wire.EventReport) (*application, error) {
@@ -101,10 +106,8 @@ func Apply(store kv.Writer, formatVersion uint32, retention Retention, report *w
 	} else if err := a.applyEvents(); err != nil {
 		return err
 	}
-	if a.hasDroppedChange {
-		if err := a.appendGap(); err != nil {
-			return err
-		}
+	if err := a.appendLateEvents(); err != nil {
+		return err
 	}
 	return a.saveLogs(&retention)
 }
@@ -158,7 +161,7 @@ func isOfCharger(kind wire.DepotEvent_Kind) bool {
 func (a *application) updateSubject(event *wire.DepotEvent) (err error) {
 	key, stored := buildSubjectKey(a.report.DepotId, event), &wire.DepotEvent{}
 	storesNormalState := a.takesLateReports && isOfCharger(event.Kind)
-	if _, err := kv.ReadMessage(a.store, key, stored); err != nil || event.State == "" && stored.State == "" && !storesNormalState {
+	if _, err := kv.ReadMessage(a.store, key, stored); err != nil || event.State == "" && stored.State == "" && !storesNormalState && a.lateStates[string(key)] == nil {
 		return err
 	}
 	isSuperseded := a.isLate && (stored.Epoch > a.report.Epoch || !isOfCharger(event.Kind))
@@ -168,7 +171,7 @@ func (a *application) updateSubject(event *wire.DepotEvent) (err error) {
 		}
 	}
 	if isSuperseded {
-		a.hasDroppedChange = a.hasDroppedChange || len(a.listChanges(stored, event)) > 0
+		a.keepLateChange(key, stored, event)
 		return nil
 	}
 	for _, change := range a.listChanges(stored, event) {

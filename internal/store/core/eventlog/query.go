@@ -61,14 +61,15 @@ func readPartition(store kv.Reader, p partition, query *wire.EventQuery, page *w
 	if *query.AfterNumber < log.DeletedCount {
 		page.Events = append(page.Events, &wire.DepotEvent{Kind: wire.DepotEvent_KIND_GAP, Number: log.DeletedCount})
 	}
-	token, scannedCount, maxCount := &wire.Token{DepotIds: query.TokenDepotIds, Labels: query.TokenLabels}, 0, len(page.Events)+maxPageCount
+	token, scannedCount, selectedCount := &wire.Token{DepotIds: query.TokenDepotIds, Labels: query.TokenLabels}, 0, 0
 	keys := kv.Range{Start: p.buildEventKey(max(*query.AfterNumber, log.DeletedCount) + 1), End: p.buildEventKey(max(page.LastNumber, log.DeletedCount) + 1)}
 	scanErr := store.Scan(keys, func(key, value []byte) bool {
 		event := &wire.DepotEvent{}
 		if err = kv.DecodeValue(key, value, event); hasKind(event.Kind) && isSelected(event, query.DepotId, token) {
 			event.Labels, event.CoveredDepots, page.Events = nil, nil, append(page.Events, event)
+			selectedCount += 1 + len(event.LateEvents)
 		}
-		if scannedCount++; scannedCount == maxScanCount || len(page.Events) == maxCount {
+		if scannedCount++; scannedCount == maxScanCount || selectedCount >= maxPageCount {
 			page.LastNumber = event.Number
 		}
 		return err == nil && event.Number < page.LastNumber

@@ -191,6 +191,8 @@ const (
 	NoIdleRegisters = Behavior(Version5)
 	// NoLateSessions stores no session ids, and drops a session that is older than those remembered, or whose charger has left a site's depot.
 	NoLateSessions = Behavior(Version5)
+	// UnmarkedGaps marks no session and no interval next to a time that a charger may not have reported.
+	UnmarkedGaps = Behavior(Version5)
 	// SharedEventBudget keeps the enforcement events of all tiers among the depots' other events.
 	SharedEventBudget = Behavior(Version5)
 	// UnorderedMoves lets a charger's first state in a new depot precede the end of those in its former one.

@@ -1,0 +1,52 @@
+package eventlog
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// newLateFixture sends the reports of an owner whose successor has reported van-9 at the charger "a".
+func newLateFixture(t *testing.T) *fixture {
+	f := newFixture(t)
+	f.sendStates(newPlug("a", "plugged", 999, "van-9"))
+	f.takeEvents()
+	f.report = &wire.EventReport{DepotId: "north", Epoch: f.report.Epoch - 1}
+	return f
+}
+
+func TestLateEventsOfAServedChargerAreListedInAGap(t *testing.T) {
+	f, departure, risk := newLateFixture(t), newPlug("a", "", 0, ""), newRisk("x")
+	departure.PreviousState, risk.State = "plugged", ""
+	f.sendStates(departure, newPlug("a", "plugged", 1, "van-1"), newRisk("x"), newPlug("a", "plugged", 2, "van-2"), risk, newPlug("a", "", 0, ""))
+	events := f.readPage(&wire.EventQuery{AfterNumber: &f.readNumber}).Events
+	require.Len(t, events, 1)
+	var texts []string
+	for _, late := range events[0].LateEvents {
+		texts = append(texts, fmt.Sprintf("%s%s %s>%s %s", late.ChargerId, late.DepartureId, late.PreviousState, late.State, late.VehicleId))
+	}
+	assert.Equal(t, []string{"a plugged> ", "a >plugged van-1", "x >short ", "a plugged> van-1", "a >plugged van-2", "x short> ", "a plugged> van-2"}, texts)
+	assert.Equal(t, []string{"gap"}, f.takeEvents())
+}
+
+func TestLateEventsCountTowardsAPage(t *testing.T) {
+	f := newLateFixture(t)
+	var states []*wire.DepotEvent
+	for sessionID := range uint64(900) {
+		states = append(states, newPlug("a", "plugged", sessionID+1, ""), newPlug("a", "", 0, ""))
+	}
+	f.sendStates(states...)
+	var counts []int
+	for hasMore := true; hasMore; {
+		page, count := f.readPage(&wire.EventQuery{AfterNumber: &f.readNumber}), 0
+		for _, gap := range page.Events {
+			count += len(gap.LateEvents)
+		}
+		counts, hasMore, f.readNumber = append(counts, count), page.HasMore, page.LastNumber
+	}
+	assert.Equal(t, []int{1000, 800}, counts)
+}
