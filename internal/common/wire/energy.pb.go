@@ -101,7 +101,9 @@ type EnergyReport struct {
 	// Set by the store: what a site node has reported of chargers that are now in other depots.
 	MovedConnectors []*ConnectorReadings `protobuf:"bytes,10,rep,name=moved_connectors,json=movedConnectors,proto3" json:"moved_connectors,omitempty"`
 	// Now and then, a site node lists its chargers. The store removes those that are not in its depot.
-	ChargerIds    []string `protobuf:"bytes,11,rep,name=charger_ids,json=chargerIds,proto3" json:"charger_ids,omitempty"`
+	ChargerIds []string `protobuf:"bytes,11,rep,name=charger_ids,json=chargerIds,proto3" json:"charger_ids,omitempty"`
+	// As in an EventReport.
+	IsObserved    bool `protobuf:"varint,12,opt,name=is_observed,json=isObserved,proto3" json:"is_observed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +213,13 @@ func (x *EnergyReport) GetChargerIds() []string {
 		return x.ChargerIds
 	}
 	return nil
+}
+
+func (x *EnergyReport) GetIsObserved() bool {
+	if x != nil {
+		return x.IsObserved
+	}
+	return false
 }
 
 // DepotContext is what a depot's records keep of the topology of their time.
@@ -969,8 +978,10 @@ type ConnectorAccount struct {
 	FirstIdle *IdleAccount `protobuf:"bytes,5,opt,name=first_idle,json=firstIdle,proto3" json:"first_idle,omitempty"`
 	// The latest depots that have had a session here before another one reported, oldest first.
 	FormerDepotIds []string `protobuf:"bytes,6,rep,name=former_depot_ids,json=formerDepotIds,proto3" json:"former_depot_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The time of the latest reading without an id that a report with is_observed has added since the owner with epoch began.
+	ObservedUntil int64 `protobuf:"varint,7,opt,name=observed_until,json=observedUntil,proto3" json:"observed_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConnectorAccount) Reset() {
@@ -1043,6 +1054,13 @@ func (x *ConnectorAccount) GetFormerDepotIds() []string {
 		return x.FormerDepotIds
 	}
 	return nil
+}
+
+func (x *ConnectorAccount) GetObservedUntil() int64 {
+	if x != nil {
+		return x.ObservedUntil
+	}
+	return 0
 }
 
 // IdleAccount is a register from between two sessions.
@@ -1870,7 +1888,7 @@ var File_ampgrant_wire_v1_energy_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_energy_proto_rawDesc = "" +
 	"\n" +
-	"\x1dampgrant/wire/v1/energy.proto\x12\x10ampgrant.wire.v1\"\xf9\x03\n" +
+	"\x1dampgrant/wire/v1/energy.proto\x12\x10ampgrant.wire.v1\"\x9a\x04\n" +
 	"\fEnergyReport\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -1888,7 +1906,9 @@ const file_ampgrant_wire_v1_energy_proto_rawDesc = "" +
 	"\x10moved_connectors\x18\n" +
 	" \x03(\v2#.ampgrant.wire.v1.ConnectorReadingsR\x0fmovedConnectors\x12\x1f\n" +
 	"\vcharger_ids\x18\v \x03(\tR\n" +
-	"chargerIds\"\xaa\x01\n" +
+	"chargerIds\x12\x1f\n" +
+	"\vis_observed\x18\f \x01(\bR\n" +
+	"isObserved\"\xaa\x01\n" +
 	"\fDepotContext\x12\x1b\n" +
 	"\ttime_zone\x18\x01 \x01(\tR\btimeZone\x12B\n" +
 	"\x06labels\x18\x02 \x03(\v2*.ampgrant.wire.v1.DepotContext.LabelsEntryR\x06labels\x1a9\n" +
@@ -1961,7 +1981,7 @@ const file_ampgrant_wire_v1_energy_proto_rawDesc = "" +
 	"\x06amount\x18\x02 \x01(\v2\x1e.ampgrant.wire.v1.EnergyAmountR\x06amount\x123\n" +
 	"\x16base_load_watt_seconds\x18\x03 \x01(\x03R\x13baseLoadWattSeconds\x12*\n" +
 	"\x11base_load_seconds\x18\x04 \x01(\rR\x0fbaseLoadSeconds\x12\x17\n" +
-	"\ahas_gap\x18\x05 \x01(\bR\x06hasGap\"\x98\x02\n" +
+	"\ahas_gap\x18\x05 \x01(\bR\x06hasGap\"\xbf\x02\n" +
 	"\x10ConnectorAccount\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\rreport_number\x18\x04 \x01(\x04R\freportNumber\x12#\n" +
@@ -1969,7 +1989,8 @@ const file_ampgrant_wire_v1_energy_proto_rawDesc = "" +
 	"\bsessions\x18\x03 \x03(\v2 .ampgrant.wire.v1.SessionAccountR\bsessions\x12<\n" +
 	"\n" +
 	"first_idle\x18\x05 \x01(\v2\x1d.ampgrant.wire.v1.IdleAccountR\tfirstIdle\x12(\n" +
-	"\x10former_depot_ids\x18\x06 \x03(\tR\x0eformerDepotIds\"n\n" +
+	"\x10former_depot_ids\x18\x06 \x03(\tR\x0eformerDepotIds\x12%\n" +
+	"\x0eobserved_until\x18\a \x01(\x03R\robservedUntil\"n\n" +
 	"\vIdleAccount\x12\x1f\n" +
 	"\vunix_micros\x18\x01 \x01(\x03R\n" +
 	"unixMicros\x12\x1f\n" +

@@ -32,6 +32,7 @@ func (m *EnergyReport) CloneVT() *EnergyReport {
 	r.UnixMicros = m.UnixMicros
 	r.Context = m.Context.CloneVT()
 	r.Currency = m.Currency
+	r.IsObserved = m.IsObserved
 	if rhs := m.Connectors; rhs != nil {
 		tmpContainer := make([]*ConnectorReadings, len(rhs))
 		for k, v := range rhs {
@@ -302,6 +303,7 @@ func (m *ConnectorAccount) CloneVT() *ConnectorAccount {
 	r.ReportNumber = m.ReportNumber
 	r.SessionCount = m.SessionCount
 	r.FirstIdle = m.FirstIdle.CloneVT()
+	r.ObservedUntil = m.ObservedUntil
 	if rhs := m.Sessions; rhs != nil {
 		tmpContainer := make([]*SessionAccount, len(rhs))
 		for k, v := range rhs {
@@ -719,6 +721,9 @@ func (this *EnergyReport) EqualVT(that *EnergyReport) bool {
 			return false
 		}
 	}
+	if this.IsObserved != that.IsObserved {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1100,6 +1105,9 @@ func (this *ConnectorAccount) EqualVT(that *ConnectorAccount) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.ObservedUntil != that.ObservedUntil {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1583,6 +1591,16 @@ func (m *EnergyReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsObserved {
+		i--
+		if m.IsObserved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if len(m.ChargerIds) > 0 {
 		for iNdEx := len(m.ChargerIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -2345,6 +2363,11 @@ func (m *ConnectorAccount) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ObservedUntil != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ObservedUntil))
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.FormerDepotIds) > 0 {
 		for iNdEx := len(m.FormerDepotIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -3236,6 +3259,9 @@ func (m *EnergyReport) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.IsObserved {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3529,6 +3555,9 @@ func (m *ConnectorAccount) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ObservedUntil != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ObservedUntil))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4197,6 +4226,26 @@ func (m *EnergyReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ChargerIds = append(m.ChargerIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsObserved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsObserved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6051,6 +6100,25 @@ func (m *ConnectorAccount) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FormerDepotIds = append(m.FormerDepotIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObservedUntil", wireType)
+			}
+			m.ObservedUntil = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ObservedUntil |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

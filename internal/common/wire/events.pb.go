@@ -570,6 +570,8 @@ type EventReport struct {
 	IsFinal bool `protobuf:"varint,7,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
 	// In an epoch's first report: the record store was unavailable, so the previous owner may have had events in its queue.
 	FollowsOutage bool `protobuf:"varint,8,opt,name=follows_outage,json=followsOutage,proto3" json:"follows_outage,omitempty"`
+	// It is from a site node that has started without the store, and continues its last epoch. So it can be newer than a later epoch's.
+	IsObserved    bool `protobuf:"varint,9,opt,name=is_observed,json=isObserved,proto3" json:"is_observed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -656,6 +658,13 @@ func (x *EventReport) GetIsFinal() bool {
 func (x *EventReport) GetFollowsOutage() bool {
 	if x != nil {
 		return x.FollowsOutage
+	}
+	return false
+}
+
+func (x *EventReport) GetIsObserved() bool {
+	if x != nil {
+		return x.IsObserved
 	}
 	return false
 }
@@ -1017,7 +1026,7 @@ const file_ampgrant_wire_v1_events_proto_rawDesc = "" +
 	"\x0fRuleEndPosition\x12\x1f\n" +
 	"\vunix_micros\x18\x01 \x01(\x03R\n" +
 	"unixMicros\x12\x17\n" +
-	"\arule_id\x18\x02 \x01(\tR\x06ruleId\"\xed\x02\n" +
+	"\arule_id\x18\x02 \x01(\tR\x06ruleId\"\x8e\x03\n" +
 	"\vEventReport\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -1027,7 +1036,9 @@ const file_ampgrant_wire_v1_events_proto_rawDesc = "" +
 	"\x06labels\x18\x05 \x03(\v2).ampgrant.wire.v1.EventReport.LabelsEntryR\x06labels\x124\n" +
 	"\x06events\x18\x06 \x03(\v2\x1c.ampgrant.wire.v1.DepotEventR\x06events\x12\x19\n" +
 	"\bis_final\x18\a \x01(\bR\aisFinal\x12%\n" +
-	"\x0efollows_outage\x18\b \x01(\bR\rfollowsOutage\x1a9\n" +
+	"\x0efollows_outage\x18\b \x01(\bR\rfollowsOutage\x12\x1f\n" +
+	"\vis_observed\x18\t \x01(\bR\n" +
+	"isObserved\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"M\n" +

@@ -180,6 +180,7 @@ func (m *EventReport) CloneVT() *EventReport {
 	r.UnixMicros = m.UnixMicros
 	r.IsFinal = m.IsFinal
 	r.FollowsOutage = m.FollowsOutage
+	r.IsObserved = m.IsObserved
 	if rhs := m.Labels; rhs != nil {
 		tmpContainer := make(map[string]string, len(rhs))
 		for k, v := range rhs {
@@ -613,6 +614,9 @@ func (this *EventReport) EqualVT(that *EventReport) bool {
 		return false
 	}
 	if this.FollowsOutage != that.FollowsOutage {
+		return false
+	}
+	if this.IsObserved != that.IsObserved {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1258,6 +1262,16 @@ func (m *EventReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsObserved {
+		i--
+		if m.IsObserved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.FollowsOutage {
 		i--
 		if m.FollowsOutage {
@@ -1833,6 +1847,9 @@ func (m *EventReport) SizeVT() (n int) {
 		n += 2
 	}
 	if m.FollowsOutage {
+		n += 2
+	}
+	if m.IsObserved {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3622,6 +3639,26 @@ func (m *EventReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FollowsOutage = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsObserved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsObserved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
