@@ -18,10 +18,10 @@ The gap is missed if the outage ends before the successor's first call times out
 
 ## What cannot be fixed
 
-**Late events of a charger that a successor has reported.** Readers have consumed the successor's state, and a cursor only moves forward. Appending the older events leaves a reader with a wrong state. Holding back the successor's has no bound, since a site may never return. So they are a `gap`, and the sessions still list those visits.
+**Late events of a charger that a successor has reported.** Readers have consumed the successor's state, and a cursor only moves forward. Appending the older events leaves a reader with a wrong state. Holding back the successor's has no bound, since a site may never return. So they are [listed in a `gap`](bugs/late-events-become-a-gap.md).
 
 **Sessions that the firmware never reports.** The protocol of v0.5.0 lets firmware list only its latest ended session. Any division of a register's rise among the sessions before that one gives the same `Status`. `pkg/charger` now keeps up to 7 for the firmware until an owner has had the time to save them. It also had its own fault: a `Status` over the frame's size lost all but one at once. Other firmware, and a reboot in the outage, remain.
 
 **Firmware without session ids.** A charger that shows 2,000 Wh before an outage and 5,000 Wh after it sends the same bytes for one vehicle as for two. Every rule is wrong for one of those histories.
 
-Each has a test that is expected to fail, in `knownbugs_test.go` of `eventlog` or `energy`.
+The last two have a test that is expected to fail, in `knownbugs_test.go` of `energy`. The records [mark them](bugs/record-cut-off-sessions-read-complete.md).

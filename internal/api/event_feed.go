@@ -55,6 +55,8 @@ type eventFeed struct {
 	cursor    eventCursor
 	hasCursor bool
 	page      eventPage
+	// ruleVersions has, for some rules, the version of the latest change that the cursor has passed.
+	ruleVersions map[string]uint64
 }
 
 type eventPage struct {
@@ -109,6 +111,9 @@ func (f *eventFeed) readPage(ctx context.Context) (eventPage, error) {
 	} else if err != nil {
 		return f.page, err
 	}
+	if err := f.omitOutdatedEvents(ctx, stored); err != nil {
+		return f.page, err
+	}
 	f.addEvents(stored, changes)
 	f.page.cursor = f.cursor.String()
 	return f.page, nil
@@ -127,6 +132,7 @@ func (f *eventFeed) restartFeed(ctx context.Context, groupChecksum uint32) (even
 	if f.cursor = (eventCursor{audit.LatestAuditNumber, stored.LastNumber, groupChecksum}); f.hasCursor {
 		f.addGap("", "the cursor is from another cluster, or from before a restore; the stream goes on from now")
 	}
+	clear(f.ruleVersions)
 	f.hasCursor, f.page.cursor = true, f.cursor.String()
 	return f.page, nil
 }
@@ -140,7 +146,7 @@ func (f *eventFeed) addGap(depotID, detail string) {
 func (f *eventFeed) addStoredGap(stored *wire.DepotEvent) {
 	detail := "events are missing that an owner of the depot could not save in time"
 	if stored.DepotId == "" {
-		detail = deletedEventsDetail
+		detail = cmp.Or(stored.Text, deletedEventsDetail)
 	}
 	f.addGap(stored.DepotId, detail)
 	gap := &f.page.events[len(f.page.events)-1]

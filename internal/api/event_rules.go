@@ -14,7 +14,12 @@ import (
 
 // This file selects the rule changes of an event stream.
 
-const auditEventPageCount = 1000
+const (
+	auditEventPageCount = 1000
+	// maxRuleLookupCount ends a page early, and maxRuleVersionCount bounds the memory of a stream.
+	maxRuleLookupCount  = 32
+	maxRuleVersionCount = 4096
+)
 
 // ruleChanges is what an eventFeed has yet to take of one page of the audit trail.
 type ruleChanges struct {
@@ -26,8 +31,50 @@ type ruleChanges struct {
 	isTruncated, hasSelectedLabels bool
 }
 
+func (f *eventFeed) hasRuleChanges() bool {
+	return f.types[client.EventRuleSaved] || f.types[client.EventRuleDeleted]
+}
+
+// omitOutdatedEvents deletes the events of each version of a rule whose replacement or deletion the cursor has passed.
+func (f *eventFeed) omitOutdatedEvents(ctx context.Context, stored *wire.EventPage) error {
+	if !f.hasRuleChanges() {
+		return nil
+	}
+	var kept []*wire.DepotEvent
+	lookupCount := 0
+	for _, event := range stored.Events {
+		version, isKnown := f.ruleVersions[event.RuleId]
+		if event.RuleId != "" && !isKnown {
+			if lookupCount++; lookupCount > maxRuleLookupCount {
+				stored.LastNumber, stored.HasMore = event.Number-1, true
+				break
+			}
+			result, err := f.server.readAudit(ctx, f.caller, AuditParameters{Rule: event.RuleId}, &wire.AuditFilter{BeforeNumber: f.cursor.auditNumber + 1, Limit: 1})
+			if err != nil {
+				return err
+			}
+			if len(result.AuditEntries) > 0 {
+				version = result.AuditEntries[0].Version
+			}
+			f.rememberRuleVersion(event.RuleId, version)
+		}
+		if version <= event.Instance {
+			kept = append(kept, event)
+		}
+	}
+	stored.Events = kept
+	return nil
+}
+
+func (f *eventFeed) rememberRuleVersion(ruleID string, version uint64) {
+	if f.ruleVersions == nil || len(f.ruleVersions) >= maxRuleVersionCount {
+		f.ruleVersions = map[string]uint64{}
+	}
+	f.ruleVersions[ruleID] = version
+}
+
 func (f *eventFeed) readRuleChanges(ctx context.Context) (*ruleChanges, error) {
-	if !f.types[client.EventRuleSaved] && !f.types[client.EventRuleDeleted] {
+	if !f.hasRuleChanges() {
 		return &ruleChanges{endNumber: f.cursor.auditNumber}, nil
 	}
 	// An entry has the higher tier of its two rules, so only the highest tier can leave out the others.
@@ -61,6 +108,10 @@ func (f *eventFeed) addRuleEvents(changes *ruleChanges, isDue func(*wire.AuditEn
 		}
 		f.addAuditGaps(changes, entry.Number)
 		if f.cursor.auditNumber = entry.Number; entry.Rule != nil || entry.PreviousRule != nil {
+			// Most changes are of operator rules, which have no enforcement events.
+			if _, isKnown := f.ruleVersions[entry.SubjectId]; isKnown || entry.Rule.HasCapHistory() {
+				f.rememberRuleVersion(entry.SubjectId, entry.Version)
+			}
 			f.addRuleEvent(entry, changes.hasSelectedLabels)
 		}
 	}

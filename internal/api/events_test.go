@@ -16,7 +16,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/core/eventlog"
 	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
 	"github.com/veltra-depots/ampgrant/pkg/client"
-	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 type fakeEventStore struct {
@@ -176,11 +175,58 @@ func TestLateReportKeepsTheOrderOfItsRule(t *testing.T) {
 	f.deleteCap("a")
 	_, afterDeletion := readEvents(t, f.admin, client.EventFilter{})
 	f.reportEnforcement("a", version)
-	var failure error
-	if texts, _ := readEvents(t, f.admin, client.EventFilter{After: afterDeletion}); len(texts) > 0 {
-		failure = fmt.Errorf("%v follows the rule's deletion", texts)
+	texts, _ := readEvents(t, f.admin, client.EventFilter{After: afterDeletion})
+	assert.Empty(t, texts)
+}
+
+func TestOpenStreamOmitsOnlyTheEventsOfReplacedVersions(t *testing.T) {
+	f, north := newFixture(t), client.Scope{Depot: "north"}
+	var expected, actual []string
+	versions := map[string]uint64{}
+	for index := range 2*maxRuleLookupCount + 1 {
+		id := fmt.Sprint("cap-", index)
+		versions[id] = f.saveCap(id, "safety", north)
 	}
-	knownbug.ExpectFailure(t, "late enforcement event", "[rule.enforced a] follows", failure)
+	steps := []func(){
+		func() {
+			for id, version := range versions {
+				f.reportEnforcement(id, version)
+				expected = append(expected, fmt.Sprint("rule.enforced ", version))
+			}
+			versions["new"] = f.saveCap("new", "safety", north)
+		},
+		func() { versions["replacement"] = f.saveCap("new", "safety", north) },
+		func() {
+			f.reportEnforcement("new", versions["new"])
+			f.reportEnforcement("new", versions["replacement"])
+			expected = append(expected, fmt.Sprint("rule.enforced ", versions["replacement"]))
+		},
+	}
+	errEnd, hasStarted := errors.New("end of the test"), false
+	err := f.admin.FollowEvents(t.Context(), client.EventFilter{}, client.EventHandler{
+		HandleCursor: func(string) error {
+			if !hasStarted {
+				hasStarted = true
+				steps[0]()
+			}
+			return nil
+		},
+		HandleEvent: func(event client.Event) error {
+			switch event.Type {
+			case client.EventRuleSaved:
+				steps = steps[1:]
+				steps[0]()
+			default:
+				actual = append(actual, fmt.Sprint(event.Type, " ", event.Version))
+				if event.Version == versions["replacement"] {
+					return errEnd
+				}
+			}
+			return nil
+		},
+	})
+	require.ErrorIs(t, err, errEnd)
+	assert.Equal(t, expected, actual)
 }
 
 func TestRuleThatLeavesTheFilterIsDeleted(t *testing.T) {

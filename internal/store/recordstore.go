@@ -80,6 +80,16 @@ func (c recordControl) ListRuleEnds(tier string, after *wire.RuleEndPosition) *w
 	return readState(c.machine, func(s *state.State) *wire.RuleEnds { return s.ListRuleEnds(tier, after) })
 }
 
+// ListTotalStates holds the state for one total at a time, so that no write waits for all of them.
+func (c recordControl) ListTotalStates() (states []*wire.DepotEvent) {
+	for _, ruleID := range readState(c.machine, (*state.State).ListTotalIDs) {
+		if event := readState(c.machine, func(s *state.State) *wire.DepotEvent { return s.DescribeTotal(ruleID) }); event != nil {
+			states = append(states, event)
+		}
+	}
+	return states
+}
+
 func (c recordControl) CommitGroupChange(ctx context.Context, leaderTerm uint64, change *wire.RecordGroupChange) error {
 	term, _ := c.machine.getTerm()
 	if term == nil || term.number != leaderTerm {

@@ -79,7 +79,7 @@ func (c recordControl) LocateCharger(chargerID, depotID string) (isInDepot, isEl
 }
 
 // GetTariffs implements records.Control.
-func (c recordControl) GetTariffs(depotID string) *planning.Depot {
+func (c recordControl) GetTariffs(depotID string) (tariffs *planning.Depot, timeZone string) {
 	c.machine.mutex.RLock()
 	defer c.machine.mutex.RUnlock()
 	return c.machine.state.GetTariffs(depotID)

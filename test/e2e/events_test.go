@@ -110,6 +110,18 @@ func TestWebhookGetsEachEventThroughRestartsAndATakeover(t *testing.T) {
 	}
 }
 
+func TestEnforcementOfATotalIsAnEvent(t *testing.T) {
+	t.Parallel()
+	c := startUnverifiedCluster(t, newFeederDepot("north", "n1"), newFeederDepot("south", "s1"))
+	receiver := &eventReceiver{t: t}
+	webhook := httptest.NewServer(receiver)
+	defer webhook.Close()
+	defer c.startWebhookRelay(webhook.URL, filepath.Join(t.TempDir(), "cursor"))()
+	c.plug("n1", "s1")
+	c.runCLI("rule set feeder --tier utility --labels feeder=f7 --total-max-amps 40")
+	receiver.waitForEvents("rule.saved feeder", "rule.enforced feeder")
+}
+
 func TestChargersAreListedInPages(t *testing.T) {
 	t.Parallel()
 	c := startUnverifiedCluster(t, newDepot("north", 100, "c1", "c2", "c3"), newDepot("north-2", 100, "a1", "a2"))

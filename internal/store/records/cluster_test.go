@@ -121,6 +121,8 @@ func (*member) IsRemoved(depotID, chargerID string, _ uint64, _ int64) bool {
 
 func (*member) ListRuleEnds(string, *wire.RuleEndPosition) *wire.RuleEnds { return nil }
 
+func (*member) ListTotalStates() []*wire.DepotEvent { return nil }
+
 func (*member) GetClusterVersion() uint32 { return wire.Version }
 
 func (*member) GetRetentionUnixMicros() int64 { return time.Now().UnixMicro() }
@@ -150,8 +152,8 @@ func (*member) AuthorizeAdmin(context.Context, *wire.Caller) error {
 }
 
 // LocateCharger takes the part of chargerID before a hyphen for its depot.
-func (*member) GetTariffs(string) *planning.Depot {
-	return nil
+func (*member) GetTariffs(string) (*planning.Depot, string) {
+	return nil, ""
 }
 
 func (m *member) LocateCharger(chargerID, depotID string) (isInDepot, isElsewhere bool) {

@@ -95,6 +95,9 @@ func (g *group) run(onOpen func()) {
 	g.goroutines.Go(func() {
 		g.repeatWhileLeading(ruleEndInterval, "cannot log the ends of rules", (*leaderTerm).logRuleEnds)
 	})
+	g.goroutines.Go(func() {
+		g.repeatWhileLeading(totalStateInterval, "cannot log the enforcement of totals", (*leaderTerm).logTotalStates)
+	})
 	g.fail(g.replica.Run(g.ctx))
 	g.goroutines.Wait()
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/eventlog"
 	"github.com/veltra-depots/ampgrant/internal/store/core/outbox"
 	"github.com/veltra-depots/ampgrant/internal/store/core/recordstate"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
@@ -33,6 +34,8 @@ type leaderTerm struct {
 	cancel context.CancelFunc
 	// reportWindow holds the bytes of the controllers' reports that are proposed and not applied.
 	reportWindow *semaphore.Weighted
+	// totals belongs to the goroutine of logTotalStates.
+	totals eventlog.TotalWatch
 
 	// mutex precedes the machine's.
 	mutex sync.Mutex

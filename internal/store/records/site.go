@@ -1,6 +1,7 @@
 package records
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,7 +12,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/veltra-depots/ampgrant/internal/common/core/planning"
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
@@ -86,19 +86,18 @@ func confineSiteCommand(control Control, depotID string, command *wire.RecordCom
 	return errors.New("a site may send only billing commands with a claim, and reports")
 }
 
-// repriceSiteReport applies the tariffs that an offline site has not heard of, as far back as the control state has them.
+// repriceSiteReport applies the tariffs that an offline site has not heard of. A time for which the control state has none gets no price.
 func repriceSiteReport(control Control, report *wire.EnergyReport) error {
 	if len(report.Connectors)+len(report.MovedConnectors) == 0 {
 		return nil
 	}
-	tariffs := control.GetTariffs(report.DepotId)
+	tariffs, timeZone := control.GetTariffs(report.DepotId)
 	if tariffs == nil {
 		return nil
 	}
-	location, err := topology.LoadLocation(report.Context.TimeZone)
+	location, err := topology.LoadLocation(cmp.Or(timeZone, report.Context.TimeZone))
 	if err == nil {
-		_, unixMicros := control.GetPosition()
-		tariffs.ReplacePrices(report, unixMicros-planning.LatePriceDuration.Microseconds(), location)
+		tariffs.ReplacePrices(report, location)
 	}
 	return err
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/planning"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
-	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 const hourMicros = int64(time.Hour / time.Microsecond)
@@ -26,11 +25,11 @@ func (repricedControl) LocateCharger(string, string) (isInDepot, isElsewhere boo
 
 func (repricedControl) GetPosition() (revision uint64, unixMicros int64) { return 1, 100 * hourMicros }
 
-func (c repricedControl) GetTariffs(string) *planning.Depot {
+func (c repricedControl) GetTariffs(string) (*planning.Depot, string) {
 	former := &wire.FormerTariff{Tariff: &wire.Tariff{Currency: "EUR", BaseMicrosPerKwh: new(int64(1e6))}, EndUnixMicros: c.changeHour * hourMicros}
 	return (*planning.Depot)(nil).Apply(&wire.PlanningUpdate{PutItems: []*wire.PlanningItem{
 		{Tariff: &wire.Tariff{Currency: "EUR", BaseMicrosPerKwh: new(int64(2e6))}}, {TariffHistory: &wire.TariffHistory{Tariffs: []*wire.FormerTariff{former}}},
-	}})
+	}}), "UTC"
 }
 
 // listSitePrices returns those of an offline site's report from the hour 90, as the store proposes it.
@@ -47,13 +46,6 @@ func listSitePrices(t *testing.T, changeHour int64) (prices []string) {
 }
 
 func TestSiteReportGetsTheTariffsOfItsOutage(t *testing.T) {
-	require.Equal(t, []string{"42-52: 1", "52-80: 1", "80-90: 2"}, listSitePrices(t, 80))
-}
-
-func TestKnownFaultOfATariffEarlyInALongOutage(t *testing.T) {
-	var failure error
-	if prices := listSitePrices(t, 45); prices[0] != "42-45: 1" {
-		failure = fmt.Errorf("expected the old price until the hour 45, got %q", prices)
-	}
-	knownbug.ExpectFailure(t, "a site's tariff prices energy from over 48 hours ago", "42-52: 1", failure)
+	require.Equal(t, []string{"42-80: 1", "80-90: 2"}, listSitePrices(t, 80))
+	require.Equal(t, []string{"42-45: 1", "45-90: 2"}, listSitePrices(t, 45))
 }

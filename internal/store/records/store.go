@@ -58,8 +58,10 @@ type Control interface {
 	IsRemoved(depotID, chargerID string, epoch uint64, unixMicros int64) bool
 	// ListRuleEnds is state.State.ListRuleEnds of the local state.
 	ListRuleEnds(tier string, after *wire.RuleEndPosition) *wire.RuleEnds
+	// ListTotalStates returns state.State.DescribeTotal of each total in the local state that has an event.
+	ListTotalStates() []*wire.DepotEvent
 	// GetTariffs is state.State.GetTariffs of the local state.
-	GetTariffs(depotID string) *planning.Depot
+	GetTariffs(depotID string) (tariffs *planning.Depot, timeZone string)
 	// GetPosition returns the revision of the local state, and the time.
 	GetPosition() (revision uint64, unixMicros int64)
 }

@@ -96,7 +96,7 @@ func (c *Collector) HasBacklog() bool {
 func AddPrices(report *wire.EnergyReport, items *planning.Depot, location *time.Location) {
 	if len(report.Connectors) > 0 {
 		report.Currency = items.GetTariff().GetCurrency()
-		items.ReplacePrices(report, report.UnixMicros-planning.LatePriceDuration.Microseconds(), location)
+		items.ReplacePrices(report, location)
 	}
 }
 

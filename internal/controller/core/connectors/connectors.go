@@ -21,6 +21,9 @@ type Report struct {
 	// ReceivedAt is the arrival of its Status, and clock the Status.clock of that.
 	ReceivedAt unit.Instant
 	clock      int64
+	// FaultCount counts the starts of faults, so that one between two readings of the report is noticed. LatestFaultCode is that of the last.
+	FaultCount      uint32
+	LatestFaultCode string
 }
 
 // ConvertTime returns the instant of a time in the report. It is late by the transit time of the Status.
@@ -46,7 +49,11 @@ func (r *Reports) Record(now unit.Instant, status *chargerpb.Status) {
 		if !exists {
 			*r = slices.Insert(*r, index, Report{})
 		}
-		(*r)[index] = Report{keepSamples(reported, (*r)[index].Connector), now, status.Clock}
+		report := &(*r)[index]
+		if faulted := chargerpb.ConnectorState_CONNECTOR_STATE_FAULTED; reported.State == faulted && report.GetState() != faulted {
+			report.FaultCount, report.LatestFaultCode = report.FaultCount+1, reported.FaultCode
+		}
+		report.Connector, report.ReceivedAt, report.clock = keepSamples(reported, report.Connector), now, status.Clock
 	}
 }
 

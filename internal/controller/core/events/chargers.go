@@ -22,6 +22,7 @@ type connectorStates struct {
 	id uint32
 	// isReported is false for the one connector that firmware without such reports is taken to have.
 	isReported, isPlugged, isFaulted bool
+	faultCount                       uint32
 	// sessionID is 0 without a session, and latestSessionID then that of the last one.
 	sessionID, latestSessionID uint64
 }
@@ -72,7 +73,7 @@ func (t *Tracker) ObserveCharger(storeTime unit.StoreTime, index int, charger Ch
 	current := make([]connectorStates, 0, 4)
 	for _, reported := range charger.Connectors {
 		isFaulted := reported.State == chargerpb.ConnectorState_CONNECTOR_STATE_FAULTED
-		states := connectorStates{uint32(reported.Id), true, reported.Session != nil, isFaulted, reported.Session.GetId(), reported.Session.GetId()}
+		states := connectorStates{uint32(reported.Id), true, reported.Session != nil, isFaulted, reported.FaultCount, reported.Session.GetId(), reported.Session.GetId()}
 		if previous := findConnector(known.connectors, states.id); previous != nil && states.sessionID == 0 {
 			states.latestSessionID = previous.latestSessionID
 		}
@@ -96,8 +97,14 @@ func (t *Tracker) ObserveCharger(storeTime unit.StoreTime, index int, charger Ch
 			event.VehicleId = findVehicleID(reported.GetSession().GetVehicleKey())
 			event.PreviousState = newState("plugged", hasMissedSession || previous != nil && previous.isPlugged, 0).Name
 		}
-		if wasReported := previous != nil && previous.isReported; wasReported != states.isReported || wasReported && previous.isFaulted != states.isFaulted {
-			t.queueFault(storeTime, subject, wasReported && previous.isFaulted, states.isFaulted).Text = connectors.CleanText(reported.GetFaultCode())
+		wasReported := previous != nil && previous.isReported
+		wasFaulted := wasReported && previous.isFaulted
+		if wasReported && wasFaulted == states.isFaulted && states.faultCount > previous.faultCount { // The other state lay between two rounds.
+			t.queueFault(storeTime, subject, wasFaulted, !wasFaulted).Text = connectors.CleanText(charger.Connectors[position].LatestFaultCode)
+			wasFaulted = !wasFaulted
+		}
+		if wasReported != states.isReported || wasFaulted != states.isFaulted {
+			t.queueFault(storeTime, subject, wasFaulted, states.isFaulted).Text = connectors.CleanText(reported.GetFaultCode())
 		}
 	}
 	t.endConnectors(storeTime, id, known.connectors, current)

@@ -93,3 +93,23 @@ func TestSessionsBetweenTwoRoundsAreReportedOnce(t *testing.T) {
 	assert.Equal(t, []uint64{6, 0}, listPlugs(0, 6))
 	assert.Empty(t, listPlugs(0))
 }
+
+func TestFaultBetweenTwoRoundsIsReported(t *testing.T) {
+	var tracker Tracker
+	var reports connectors.Reports
+	tracker.SetLayout(1, newLayout("a"))
+	runRound := func(states ...chargerpb.ConnectorState) []string {
+		for _, state := range states {
+			reports.Record(0, &chargerpb.Status{Connectors: []*chargerpb.Connector{{Id: 1, State: state}}})
+		}
+		tracker.ObserveCharger(1, 0, Charger{Connectors: reports}, func([]byte) string { return "" })
+		return takeStates(&tracker)
+	}
+	const available, faulted = chargerpb.ConnectorState_CONNECTOR_STATE_AVAILABLE, chargerpb.ConnectorState_CONNECTOR_STATE_FAULTED
+	runRound(available)
+	assert.Equal(t, []string{"KIND_FAULT a=faulted", "KIND_FAULT a="}, runRound(faulted, available))
+	assert.Empty(t, runRound(available))
+	assert.Equal(t, []string{"KIND_FAULT a=faulted"}, runRound(faulted))
+	assert.Empty(t, runRound(faulted))
+	assert.Equal(t, []string{"KIND_FAULT a=", "KIND_FAULT a=faulted"}, runRound(available, faulted))
+}

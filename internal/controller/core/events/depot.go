@@ -6,7 +6,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
-// maxCapCount bounds the caps of one depot whose enforcement is followed.
+// maxCapCount bounds the caps of one depot and tier whose enforcement is followed.
 const maxCapCount = 1000
 
 // ObserveCondition reports a condition once two rounds in a row have had it, so that a takeover or a cut in progress is no event.
@@ -54,15 +54,19 @@ func (t *Tracker) HasPendingCaps() bool {
 }
 
 // ObserveCaps judges the active safety and utility caps. One is blocked if it was not enforced in the previous call
-// either. Totals are left out, because only the store knows whether they hold.
+// either. Totals are left to the store, which alone knows whether they hold. A new cap beyond maxCapCount is a gap.
 // The store's clock must be known.
 func (t *Tracker) ObserveCaps(storeTime unit.StoreTime, view *report.View) {
-	round, pendingVersions, isComplete, capCount := t.StartRound(wire.DepotEvent_KIND_ENFORCEMENT, storeTime), map[string]uint64{}, true, 0
+	round, pendingVersions, isComplete := t.StartRound(wire.DepotEvent_KIND_ENFORCEMENT, storeTime), map[string]uint64{}, true
+	capCounts, omittedVersion := map[string]int{}, t.omittedVersion
 	for _, rule := range view.Policy.ListRules() {
-		if !rule.HasCapHistory() || rule.IsTotal() || rule.IsBudget() || capCount == maxCapCount {
+		if !rule.HasCapHistory() || rule.IsTotal() || rule.IsBudget() {
 			continue
 		}
-		capCount++
+		if capCounts[rule.Tier]++; capCounts[rule.Tier] > maxCapCount {
+			omittedVersion = max(omittedVersion, rule.Version)
+			continue
+		}
 		subject, state := Subject{ID: rule.Id}, State{Name: "enforced", Instance: rule.Version}
 		isEnforced, excessAmps := view.CheckActiveRule(rule)
 		if !isEnforced {
@@ -78,5 +82,8 @@ func (t *Tracker) ObserveCaps(storeTime unit.StoreTime, view *report.View) {
 	if round.Finish(); isComplete {
 		round.Complete()
 	}
-	t.pendingVersions = pendingVersions
+	if omittedVersion > t.omittedVersion {
+		t.queueState(wire.DepotEvent_KIND_GAP, storeTime, Subject{}, State{})
+	}
+	t.pendingVersions, t.omittedVersion = pendingVersions, omittedVersion
 }

@@ -53,6 +53,8 @@ type Tracker struct {
 	// condition and pendingVersions are those of the latest rounds.
 	condition       string
 	pendingVersions map[string]uint64
+	// omittedVersion is the highest of a cap that ObserveCaps has left out.
+	omittedVersion uint64
 }
 
 // Round takes the states of one kind at one time.

@@ -1,6 +1,7 @@
 package reconciler_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/accounting"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/events"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/internal/store/core/energy"
 	"github.com/veltra-depots/ampgrant/internal/store/core/eventlog"
 	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
@@ -186,4 +188,27 @@ func TestTakeoversEditsAndReconnectsChangeNoSessionAndNoEvent(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCapsBeyondTheLimitOfATierAreAGap(t *testing.T) {
+	f := newRecordFixture(t)
+	batch := &wire.RuleBatch{}
+	for index := range 1001 {
+		id := fmt.Sprint("a-", index)
+		batch.Operations = append(batch.Operations, &wire.RuleOperation{Id: id, Rule: &wire.Rule{Id: id, Tier: "utility", Scope: &wire.Scope{Depot: "north"}, MaxAmps: new(int32(90))}})
+	}
+	f.saveWrite(&wire.Write{Change: &wire.Write_Rules{Rules: batch}})
+	f.putCap("safety", 80)
+	f.advance(time.Second)
+	tracker, counts := &events.Tracker{}, map[string]int{}
+	header, view := f.owner.ObserveStates(f.now, tracker)
+	for range 2 {
+		tracker.ObserveCaps(unit.StoreTime(header.UnixMicros), view)
+	}
+	for _, event := range tracker.TakeReport().Events {
+		if event.Kind == wire.DepotEvent_KIND_GAP || event.RuleId != "" {
+			counts[cmp.Or(event.Tier, "gap")]++
+		}
+	}
+	require.Equal(t, map[string]int{"utility": 1000, "safety": 1, "gap": 1}, counts)
 }

@@ -17,7 +17,7 @@ const (
 	meanPowerDuration = 2 * time.Minute
 	// powerTolerancePercent covers the voltage and the error of a meter.
 	powerTolerancePercent = 10
-	maxModelCount         = 100
+	maxModelCount         = 2000
 )
 
 // drawTracker follows what the charger's present vehicles draw.
@@ -86,14 +86,19 @@ func (d *depot) getOfferedWatts(charger int) int64 {
 	return int64(d.Layout.Chargers[charger].MaxAmps) * chargeplan.GetWattsPerAmp(d.Layout, charger) / d.getDivisor(charger)
 }
 
-// getProvenWatts returns what a plugged vehicle has drawn, but at least what any vehicle draws: its declared maximum, or else the charger's minimum, on one phase.
-// A vehicle has as many phases as all the measured ones of its model. Measuring each would add a stop to every deferred session.
+// getProvenWatts is getLeastWatts with the phases of the stay's vehicleModel. Measuring each vehicle in each session would add a stop to every deferred one.
 func (d *depot) getProvenWatts(s *stay) int64 {
+	return d.getLeastWatts(s, d.memory.models[d.getModel(s)])
+}
+
+// getLeastWatts returns what a plugged vehicle has drawn, but at least what any vehicle draws: its declared maximum, or else the charger's minimum.
+// That is on one phase if measuredWattsPerAmp is 0.
+func (d *depot) getLeastWatts(s *stay, measuredWattsPerAmp int64) int64 {
 	config, wattsPerAmp := &d.Layout.Chargers[s.charger], chargeplan.GetWattsPerAmp(d.Layout, s.charger)
 	if !chargeplan.IsLimitedInWatts(config) {
 		wattsPerAmp /= int64(bits.OnesCount32(config.PhaseMask))
 	}
-	wattsPerAmp = cmp.Or(d.memory.models[d.getModel(s)], wattsPerAmp)
+	wattsPerAmp = cmp.Or(measuredWattsPerAmp, wattsPerAmp)
 	amps := config.MinAmps
 	if s.lacksConnectors { // Such firmware may have no meter, so that its demand is all that will ever be known.
 		amps = d.Chargers[s.charger].Demand.MaxAmps
@@ -108,14 +113,24 @@ func (d *depot) isPowerKnown(s *stay) bool {
 	return 100*d.getProvenWatts(s) >= (100-powerTolerancePercent)*maxWatts
 }
 
-// vehicleModel identifies a kind of vehicle by its declared profile, at a kind of charger.
+// restsOnOtherVehicles reports whether a deferred stay has its need only if it has as many phases as the other vehicles of its model.
+func (d *depot) restsOnOtherVehicles(s *stay, planned *chargeplan.Vehicle) bool {
+	if !s.isPlugged || planned.CeilingAmps > 0 || d.getModel(s).vehicleID != "" || d.Chargers[s.charger].draw.provenWatts > 0 {
+		return false
+	}
+	ownWatts := d.getLeastWatts(s, 0)
+	return ownWatts < d.getProvenWatts(s) && float64(ownWatts)*s.leavesAt.Sub(cmp.Or(planned.Start, s.leavesAt)).Hours() < float64(s.getRemainingWh())
+}
+
+// vehicleModel identifies a vehicle at a kind of charger. Those without an id share one model if they have the same declared profile.
 type vehicleModel struct {
+	vehicleID                     string
 	batteryWh, chargerWattsPerAmp int64
 	maxAmps                       unit.Amps
 }
 
 func (d *depot) getModel(s *stay) vehicleModel {
-	return vehicleModel{s.batteryWh, chargeplan.GetWattsPerAmp(d.Layout, s.charger), s.maxAmps}
+	return vehicleModel{cmp.Or(s.vehicle.GetId(), s.departure.GetVehicleId()), s.batteryWh, chargeplan.GetWattsPerAmp(d.Layout, s.charger), s.maxAmps}
 }
 
 // recordModel follows the measurement of a vehicle that is alone at its charger.

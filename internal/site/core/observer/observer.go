@@ -95,7 +95,7 @@ func (o *Observer) Collect(now unit.Instant, mode accounting.Mode) (reports []*w
 	}
 	for report := o.tracker.TakeReport(); report != nil; report = o.tracker.TakeReport() {
 		report.DepotId, report.Epoch, report.UnixMicros, report.Labels = o.state.DepotId, o.state.EventEpoch, int64(date), o.state.Context.GetLabels()
-		report.Number += o.numberOffset
+		report.Number, report.IsObserved = report.Number+o.numberOffset, true
 		reports = append(reports, &wire.RecordCommand{Kind: &wire.RecordCommand_Events{Events: report}})
 	}
 	for hasMore := true; hasMore; hasMore = o.collector.HasBacklog() {
@@ -104,7 +104,7 @@ func (o *Observer) Collect(now unit.Instant, mode accounting.Mode) (reports []*w
 			break
 		}
 		report.DepotId, report.Epoch, report.Context = o.state.DepotId, o.state.EnergyEpoch, o.state.Context
-		report.Number += o.numberOffset
+		report.Number, report.IsObserved = report.Number+o.numberOffset, true
 		accounting.AddPrices(report, o.items, o.location)
 		reports = append(reports, &wire.RecordCommand{Kind: &wire.RecordCommand_Energy{Energy: report}})
 	}

@@ -63,6 +63,13 @@ func (u *connectorUpdate) applyOwnerChange() error {
 	return u.recordHandover(unidentified[0])
 }
 
+// isNewestObservation reports whether a site node has taken a reading without an id after all that the account has.
+// Only such a report is ordered by its dates: an owner that was frozen dates an old Status by its arrival.
+func (u *connectorUpdate) isNewestObservation(reading *wire.SessionReading) bool {
+	isObserved := u.report.IsObserved && !migrate.NoLateReports.AppliesTo(u.formatVersion)
+	return isObserved && reading.SessionId == 0 && reading.UnixMicros > max(u.getLatest().GetReading().GetUnixMicros(), u.account.ObservedUntil, u.successorStart)
+}
+
 func (u *connectorUpdate) listUnidentifiedReadings() []*wire.SessionReading {
 	return slices.DeleteFunc(slices.Clone(u.connector.Readings), func(reading *wire.SessionReading) bool { return reading.SessionId != 0 })
 }
@@ -81,6 +88,9 @@ func (u *connectorUpdate) recordHandover(first *wire.SessionReading) error {
 // applyLateReadings takes the readings without an id of an overtaken report.
 func (u *connectorUpdate) applyLateReadings(readings []*wire.SessionReading) error {
 	return u.updateHandovers(func(stored *wire.ConnectorHandovers) error {
+		if count := len(stored.Handovers); count > 0 {
+			u.successorStart = stored.Handovers[count-1].FirstReading.UnixMicros
+		}
 		index := slices.IndexFunc(stored.Handovers, func(handover *wire.ConnectorHandover) bool { return handover.Epoch > u.report.Epoch })
 		if index < 0 {
 			return nil
@@ -92,9 +102,38 @@ func (u *connectorUpdate) applyLateReadings(readings []*wire.SessionReading) err
 		if u.isMoved && handover.FormerSession != nil && handover.FormerSession.DepotId != u.report.DepotId { // D12
 			return nil
 		}
-		handover.FormerEpoch, handover.FormerNumber = u.report.Epoch, u.report.Number
-		return u.insertReadings(stored.Handovers[index:], readings)
+		if readings[0].UnixMicros >= handover.FirstReading.UnixMicros {
+			return nil
+		}
+		if u.earlierHandovers = stored.Handovers[:index]; u.report.Epoch > handover.FormerEpoch {
+			earlier, err := u.splitHandover(stored.Handovers[index:], readings[0])
+			if err != nil {
+				return err
+			}
+			stored.Handovers, index = slices.Insert(stored.Handovers, index, earlier), index+1
+		}
+		handover.FormerEpoch, handover.FormerNumber, u.earlierHandovers = u.report.Epoch, u.report.Number, stored.Handovers[:index]
+		err := u.insertReadings(stored.Handovers[index:], readings)
+		stored.Handovers = stored.Handovers[max(len(stored.Handovers)-maxHandoverCount, 0):]
+		return err
 	})
+}
+
+// splitHandover takes the first reading of an owner between the two of handovers[0]. It returns the handover to that owner, for the readings that are later still.
+func (u *connectorUpdate) splitHandover(handovers []*wire.ConnectorHandover, first *wire.SessionReading) (*wire.ConnectorHandover, error) {
+	later := handovers[0]
+	continues := later.FormerReading != nil && u.continuesSession(later.FormerReading, first)
+	if later.FormerReading != nil && !continues {
+		if err := u.countFormerSession(handovers, []*wire.SessionReading{later.FormerReading}); err != nil {
+			return nil, err
+		}
+	}
+	earlier := later.CloneVT()
+	earlier.Epoch, earlier.FirstReading = u.report.Epoch, first
+	if !continues || later.FormerSession == nil {
+		later.FormerSession, later.FormerReading = nil, nil
+	}
+	return earlier, nil
 }
 
 // insertReadings inserts readings into the first of handovers. It omits those from the time of the successor, which has its own.
@@ -140,6 +179,15 @@ func (u *connectorUpdate) countFormerSession(handovers []*wire.ConnectorHandover
 	if handover.SharesRecord {
 		if err := u.splitRecord(handovers, last.UnixMicros); err != nil {
 			return err
+		}
+	}
+	// After splitHandover, two handovers can refer to one record. The first to count in it decides whether it is shared.
+	for _, other := range slices.Concat(u.earlierHandovers, handovers[1:]) {
+		if other.FormerSession.GetNumber() != handover.FormerSession.Number {
+			continue
+		}
+		if other.SharesRecord = other.Epoch < handover.Epoch; !other.SharesRecord {
+			other.FormerSession = nil
 		}
 	}
 	for _, reading := range readings {

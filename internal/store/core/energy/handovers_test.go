@@ -52,7 +52,15 @@ func TestLateReadingsOfTheSuccessorsSessionAddNothing(t *testing.T) {
 
 // Each owner's reports keep their order. All but the last owner may send their last ones at any later time, and repeat them.
 func TestLateReportsOfUnidentifiedSessionsLoseAndDoubleNoEnergy(t *testing.T) {
-	for seed := range uint64(500) {
+	checkLateReports(t, true)
+}
+
+func TestOwnersWithOnlyLateReportsLoseAndDoubleNoEnergy(t *testing.T) {
+	checkLateReports(t, false)
+}
+
+func checkLateReports(t *testing.T, requiresPromptReport bool) {
+	for seed := range uint64(1000) {
 		f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))
 		var readings []*wire.SessionReading
 		var expectedWh []int64
@@ -74,7 +82,7 @@ func TestLateReportsOfUnidentifiedSessionsLoseAndDoubleNoEnergy(t *testing.T) {
 			} else {
 				f.applyReport(report)
 			}
-			if len(spools) < maxHandoverCount-1 && f.template.Number > uint64(len(spool)) && random.IntN(5) == 0 {
+			if len(spools) < maxHandoverCount-1 && (f.template.Number > uint64(len(spool)) || !requiresPromptReport) && random.IntN(5) == 0 {
 				spools, spool, f.template.Epoch, f.template.Number = append(spools, spool), nil, f.template.Epoch+1, 0
 			}
 		}
@@ -88,4 +96,23 @@ func TestLateReportsOfUnidentifiedSessionsLoseAndDoubleNoEnergy(t *testing.T) {
 		require.Equal(t, expectedWh, f.listSessionWh(), "seed %d", seed)
 		require.Equal(t, expectedSumWh, f.sumIntervalWh(), "seed %d", seed)
 	}
+}
+
+// The site has returned its depot, another owner has served one vehicle, and the site has then started in an outage.
+func TestObservedSessionsFollowThoseOfALaterOwner(t *testing.T) {
+	f := newFixture(t)
+	f.sendReadings(10, markEnded(newUnidentifiedReading(10, 1800)))
+	f.template.Epoch++
+	f.sendReadings(30, markEnded(newUnidentifiedReading(11, 1800)), newUnidentifiedReading(20, 0), markEnded(newUnidentifiedReading(30, 1200)))
+	delayed := f.buildReport(75, newUnidentifiedReading(75, 100))
+
+	f.template.Epoch, f.template.IsObserved = f.template.Epoch-1, true
+	f.sendReadings(60, markEnded(newUnidentifiedReading(40, 1200)), newUnidentifiedReading(50, 0), markEnded(newUnidentifiedReading(60, 3700)))
+	f.sendReadings(80, newUnidentifiedReading(70, 0), newUnidentifiedReading(80, 500))
+	f.applyReport(delayed)
+
+	f.template.Epoch, f.template.IsObserved = f.template.Epoch+2, false
+	f.sendReadings(90, markEnded(newUnidentifiedReading(90, 2400)))
+	assert.Equal(t, []int64{1800, 1200, 3700, 2400}, f.listSessionWh())
+	assert.EqualValues(t, 9100, f.sumIntervalWh())
 }

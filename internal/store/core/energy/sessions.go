@@ -19,7 +19,11 @@ type connectorUpdate struct {
 	isOvertaken bool
 	// isMoved is set for an element of the report's MovedConnectors.
 	isMoved bool
-	gaps    []gap
+	// successorStart is set for late readings without an id. It is the time of the latest owner's first one.
+	successorStart int64
+	// earlierHandovers precede the one that takes the late readings.
+	earlierHandovers []*wire.ConnectorHandover
+	gaps             []gap
 	// missedWh is what the registers have shown beyond the sessions.
 	missedWh int64
 }
@@ -34,12 +38,19 @@ func (a *application) applyConnector(connector *wire.ConnectorReadings) error {
 		return err
 	}
 	if !u.isOvertaken {
+		if a.report.Epoch > u.account.Epoch {
+			u.account.ObservedUntil = 0
+		}
 		u.account.Epoch, u.account.ReportNumber = a.report.Epoch, a.report.Number
 	}
 	u.recordFormerDepot()
 	idleReadings := u.groupIdleReadings()
 	u.applyIdleReadings(idleReadings[0])
+	isOvertaken := u.isOvertaken
 	for index, reading := range connector.Readings {
+		if u.isOvertaken = isOvertaken; isOvertaken && u.isNewestObservation(reading) {
+			u.isOvertaken, u.account.ObservedUntil = false, reading.UnixMicros
+		}
 		apply := u.applyIdentifiedReading
 		if reading.SessionId == 0 {
 			apply = u.applyUnidentifiedReading
@@ -92,7 +103,7 @@ func (u *connectorUpdate) applyIdentifiedReading(reading *wire.SessionReading) e
 // applyUnidentifiedReading takes a fall of the energy as the start of another session. That needs the readings in their order,
 // so those of an overtaken report are left to applyOwnerChange.
 func (u *connectorUpdate) applyUnidentifiedReading(reading *wire.SessionReading) error {
-	if u.isOvertaken {
+	if u.isOvertaken || reading.UnixMicros < u.account.ObservedUntil {
 		return nil
 	}
 	if latest := u.getUnidentifiedSession(); latest != nil {

@@ -164,7 +164,8 @@ func (a *application) updateSubject(event *wire.DepotEvent) (err error) {
 	if _, err := kv.ReadMessage(a.store, key, stored); err != nil || event.State == "" && stored.State == "" && !storesNormalState && a.lateStates[string(key)] == nil {
 		return err
 	}
-	isSuperseded := a.isLate && (stored.Epoch > a.report.Epoch || !isOfCharger(event.Kind))
+	isNewestObservation := a.report.IsObserved && event.UnixMicros >= stored.UnixMicros
+	isSuperseded := a.isLate && (stored.Epoch > a.report.Epoch && !isNewestObservation || !isOfCharger(event.Kind))
 	if !isSuperseded {
 		if isSuperseded, err = a.followMove(event); err != nil {
 			return err
@@ -182,7 +183,9 @@ func (a *application) updateSubject(event *wire.DepotEvent) (err error) {
 	if event.State == "" && !storesNormalState {
 		return a.store.Delete(key)
 	}
-	event.Epoch = a.report.Epoch
+	if event.Epoch = a.report.Epoch; a.isLate {
+		event.Epoch = max(event.Epoch, stored.Epoch)
+	}
 	_, err = kv.WriteMessage(a.store, key, event)
 	return err
 }

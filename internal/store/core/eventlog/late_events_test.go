@@ -1,6 +1,7 @@
 package eventlog
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 // newLateFixture sends the reports of an owner whose successor has reported van-9 at the charger "a".
@@ -49,4 +51,28 @@ func TestLateEventsCountTowardsAPage(t *testing.T) {
 		counts, hasMore, f.readNumber = append(counts, count), page.HasMore, page.LastNumber
 	}
 	assert.Equal(t, []int{1000, 800}, counts)
+}
+
+func TestObservedStatesAreOrderedByTheirTime(t *testing.T) {
+	f := newFixture(t)
+	f.report.UnixMicros = 200
+	f.sendStates(newPlug("a", "", 0, ""))
+	f.report = &wire.EventReport{DepotId: "north", Epoch: f.report.Epoch - 1, UnixMicros: 100, IsObserved: true}
+	f.sendStates(newPlug("a", "plugged", 1, "van-1"))
+	f.report.UnixMicros = 300
+	f.sendStates(newPlug("a", "plugged", 2, "van-2"), newPlug("a", "", 0, ""))
+	assert.Equal(t, []string{"gap", "a >plugged van-2", "a plugged> van-2"}, f.takeEvents())
+}
+
+func TestLateEventsKeepTheOrderOfTheirDepot(t *testing.T) {
+	f := newFixture(t)
+	f.report.UnixMicros = 200
+	f.sendStates(newPlug("a", "plugged", 1, "van-1"))
+	f.report = &wire.EventReport{DepotId: "north", Epoch: f.report.Epoch - 1, UnixMicros: 100}
+	f.sendStates(newPlug("b", "plugged", 1, "van-2"))
+	var failure error
+	if events := f.readPage(&wire.EventQuery{AfterNumber: &f.readNumber}).Events; events[1].UnixMicros < events[0].UnixMicros {
+		failure = errors.New("the earlier event follows the later one")
+	}
+	knownbug.ExpectFailure(t, t.Name(), "follows the later one", failure)
 }

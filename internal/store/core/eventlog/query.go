@@ -16,7 +16,7 @@ const (
 )
 
 // ReadPage returns the events of the depots that the caller could access at their time. It does not set the page's GroupId.
-// Deleted events are a KIND_GAP without a depot at the number of the last, or HasGap if no event of the page precedes that.
+// Deleted events are a KIND_GAP without a depot or a text at the number of the last, or HasGap if no event of the page precedes that.
 func ReadPage(store kv.Reader, query *wire.EventQuery) (*wire.EventPage, error) {
 	counter := &wire.EventLog{}
 	if _, err := kv.ReadMessage(store, depotPartition.getLogKey(), counter); err != nil {
@@ -33,7 +33,7 @@ func ReadPage(store kv.Reader, query *wire.EventQuery) (*wire.EventPage, error) 
 	}
 	page.Events = slices.DeleteFunc(page.Events, func(event *wire.DepotEvent) bool { return event.Number > page.LastNumber })
 	slices.SortFunc(page.Events, func(a, b *wire.DepotEvent) int { return cmp.Compare(a.Number, b.Number) })
-	for len(page.Events) > 0 && page.Events[0].Kind == wire.DepotEvent_KIND_GAP && page.Events[0].DepotId == "" {
+	for len(page.Events) > 0 && page.Events[0].Kind == wire.DepotEvent_KIND_GAP && page.Events[0].DepotId == "" && page.Events[0].Text == "" {
 		page.HasGap, page.Events = true, page.Events[1:]
 	}
 	if len(page.Events) > maxPageCount {

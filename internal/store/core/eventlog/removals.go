@@ -12,8 +12,8 @@ func ListOpenStates(store kv.Reader, start []byte, maxCount int) (states []*wire
 	next, err = kv.ScanPage(store, []byte(subjectPrefix), start, maxCount, func(key, value []byte) error {
 		stored := &wire.DepotEvent{}
 		err := kv.DecodeValue(key, value, stored)
-		if stored.State != "" {
-			depotID, _, _ := bytes.Cut(key[len(subjectPrefix):], []byte{0})
+		// ApplyTotalStates ends the states without a depot.
+		if depotID, _, _ := bytes.Cut(key[len(subjectPrefix):], []byte{0}); stored.State != "" && len(depotID) > 0 {
 			stored.DepotId, states = string(depotID), append(states, stored)
 		}
 		return err

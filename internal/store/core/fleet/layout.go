@@ -217,6 +217,11 @@ type ConfigSummary struct {
 	hasSite    bool
 }
 
+// HasSite reports whether the depot is configured with a site node. s may be nil.
+func (s *ConfigSummary) HasSite() bool {
+	return s != nil && s.hasSite
+}
+
 // SummarizeConfig returns nil for a nil config.
 func SummarizeConfig(config *wire.Depot) *ConfigSummary {
 	if config == nil {

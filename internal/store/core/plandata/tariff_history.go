@@ -1,6 +1,7 @@
 package plandata
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/planning"
@@ -10,9 +11,9 @@ import (
 // These bound a depot's wire.TariffHistory. The energy of the time that it then lacks has no price.
 const maxFormerTariffCount, maxFormerPriceCount = 64, 1_000
 
-// RecordFormerTariffs takes changes that have been applied at unixMicros. It saves what each replaced, deleted or
-// absent tariff has charged until then, and returns the changes of the histories.
-func (t *Table) RecordFormerTariffs(changes []Change, unixMicros int64) (recorded []Change) {
+// RecordFormerTariffs takes changes that have been applied at unixMicros. It saves what each replaced, deleted or absent tariff has charged
+// until then, and returns the changes of the histories. That of a depot with a site node has no age limit, since no outage has one.
+func (t *Table) RecordFormerTariffs(changes []Change, unixMicros int64, hasSite func(depotID string) bool) (recorded []Change) {
 	for _, change := range changes {
 		depotID := change.New.GetTariff().GetDepotId()
 		if change.Old.GetTariff() != nil {
@@ -20,40 +21,68 @@ func (t *Table) RecordFormerTariffs(changes []Change, unixMicros int64) (recorde
 		} else if depotID == "" {
 			continue
 		}
-		old := t.GetItem(planning.KindTariffHistory, depotID)
-		history := &wire.TariffHistory{DepotId: depotID, Tariffs: appendFormerTariff(old.GetTariffHistory().CloneVT().GetTariffs(), change.Old.GetTariff(), unixMicros)}
-		recorded = append(recorded, Change{Old: old, New: &wire.PlanningItem{TariffHistory: history}})
+		recorded = append(recorded, t.extendHistory(depotID, change.Old.GetTariff(), unixMicros, hasSite(depotID)))
 	}
 	t.applyChanges(recorded)
 	return recorded
 }
 
+// RecordFormerTimeZone keeps the windows of a depot's tariffs until unixMicros in timeZone, which the depot has just left.
+func (t *Table) RecordFormerTimeZone(depotID, timeZone string, unixMicros int64, hasSite bool) (recorded []Change) {
+	tariff := t.GetItem(planning.KindTariff, depotID).GetTariff()
+	if tariff == nil && t.GetItem(planning.KindTariffHistory, depotID) == nil {
+		return nil
+	}
+	recorded = []Change{t.extendHistory(depotID, tariff, unixMicros, hasSite)}
+	for _, former := range recorded[0].New.TariffHistory.Tariffs {
+		former.TimeZone = cmp.Or(former.TimeZone, timeZone)
+	}
+	t.applyChanges(recorded)
+	return recorded
+}
+
+// extendHistory returns the change that adds tariff, which may be nil, until end.
+func (t *Table) extendHistory(depotID string, tariff *wire.Tariff, end int64, hasSite bool) Change {
+	old := t.GetItem(planning.KindTariffHistory, depotID)
+	history := appendFormerTariff(old.GetTariffHistory().CloneVT().GetTariffs(), tariff, end)
+	if !hasSite {
+		history = deletePricesBefore(history, end-planning.LatePriceDuration.Microseconds())
+	}
+	return Change{Old: old, New: &wire.PlanningItem{TariffHistory: &wire.TariffHistory{DepotId: depotID, Tariffs: limitHistory(history)}}}
+}
+
 // appendFormerTariff modifies history. replaced may be nil.
 func appendFormerTariff(history []*wire.FormerTariff, replaced *wire.Tariff, end int64) []*wire.FormerTariff {
-	oldestKept := end - planning.LatePriceDuration.Microseconds()
-	history = slices.DeleteFunc(history, func(former *wire.FormerTariff) bool { return former.EndUnixMicros <= oldestKept })
 	for index, former := range history {
 		if former.EndUnixMicros >= end { // The clock has been set back, or one entry has two writes.
 			former.EndUnixMicros = end
 			return history[:index+1]
 		}
 	}
-	added, start := &wire.FormerTariff{Tariff: omitDatedPrices(replaced), EndUnixMicros: end}, oldestKept
+	added, start := &wire.FormerTariff{Tariff: omitDatedPrices(replaced), EndUnixMicros: end}, int64(0)
 	if last := len(history) - 1; last >= 0 {
 		// Frequent uploads of dated prices take one element.
-		if start = history[last].EndUnixMicros; added.Tariff.EqualVT(omitDatedPrices(history[last].Tariff)) {
+		if start = history[last].EndUnixMicros; history[last].TimeZone == "" && added.Tariff.EqualVT(omitDatedPrices(history[last].Tariff)) {
 			added.Tariff, history = history[last].Tariff, history[:last]
 		}
 	}
-	if added.Tariff != nil {
-		added.Tariff.Prices = slices.DeleteFunc(added.Tariff.Prices, func(price *wire.DatedPrice) bool { return price.EndUnixMicros <= oldestKept })
-		for _, price := range replaced.Prices {
-			if from, until := max(price.StartUnixMicros, start), min(price.EndUnixMicros, end); from < until {
-				added.Tariff.Prices = append(added.Tariff.Prices, &wire.DatedPrice{StartUnixMicros: from, EndUnixMicros: until, MicrosPerKwh: price.MicrosPerKwh})
-			}
+	for _, price := range replaced.GetPrices() {
+		if from, until := max(price.StartUnixMicros, start), min(price.EndUnixMicros, end); from < until {
+			added.Tariff.Prices = append(added.Tariff.Prices, &wire.DatedPrice{StartUnixMicros: from, EndUnixMicros: until, MicrosPerKwh: price.MicrosPerKwh})
 		}
 	}
-	return limitHistory(append(history, added))
+	return append(history, added)
+}
+
+// deletePricesBefore modifies history, whose last element ends after start.
+func deletePricesBefore(history []*wire.FormerTariff, start int64) []*wire.FormerTariff {
+	history = slices.DeleteFunc(history, func(former *wire.FormerTariff) bool { return former.EndUnixMicros <= start })
+	oldest := history[0].Tariff
+	if oldest == nil {
+		return history
+	}
+	oldest.Prices = slices.DeleteFunc(oldest.Prices, func(price *wire.DatedPrice) bool { return price.EndUnixMicros <= start })
+	return slices.Insert(history, 0, &wire.FormerTariff{EndUnixMicros: start})
 }
 
 // omitDatedPrices returns nil for nil.

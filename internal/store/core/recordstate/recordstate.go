@@ -94,6 +94,8 @@ func Apply(store kv.Writer, entry *wire.RecordEntry) (Effects, error) {
 			effects.Results[index], err = &wire.RecordResult{}, applyRemovals(store, entry.FormatVersion, removals)
 		} else if ends := command.GetRuleEnds(); ends != nil {
 			effects.Results[index], err = &wire.RecordResult{}, eventlog.ApplyRuleEnds(store, eventRetention, entry.UnixMicros, ends)
+		} else if states := command.GetTotalStates(); states != nil {
+			effects.Results[index], err = &wire.RecordResult{}, eventlog.ApplyTotalStates(store, entry.FormatVersion, eventRetention, entry.UnixMicros, states)
 		} else {
 			err = Validate(command)
 		}

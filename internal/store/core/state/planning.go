@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/planning"
@@ -53,7 +54,7 @@ func (s *State) applyPlanningBatch(write *wire.Write, caller *wire.Token, batch 
 	}
 	var historyChanges []plandata.Change
 	if !s.isReplaying(migrate.NoFormerTariffs) {
-		historyChanges = s.planning.RecordFormerTariffs(changes, request.UnixMicros)
+		historyChanges = s.planning.RecordFormerTariffs(changes, request.UnixMicros, s.hasSiteNode)
 	}
 	s.publishPlanningChanges(slices.Concat(changes, historyChanges))
 	for _, change := range changes {
@@ -71,8 +72,33 @@ func (s *State) renamePlanningItems(plan *fleet.TopologyPlan) {
 		changes = append(changes, s.planning.RenameDepot(rename[0], rename[1], s.revision+1)...)
 	}
 	if len(changes) > 0 {
-		s.publishPlanningChanges(slices.Concat(changes, s.planning.RecordFormerTariffs(changes, s.rules.Clock.UnixMicros)))
+		s.publishPlanningChanges(slices.Concat(changes, s.planning.RecordFormerTariffs(changes, s.rules.Clock.UnixMicros, s.hasSiteNode)))
 	}
+}
+
+// recordFormerTimeZones follows a change of the topology.
+func (s *State) recordFormerTimeZones(plan *fleet.TopologyPlan) {
+	var changes []plandata.Change
+	for _, edit := range plan.Edits {
+		if former := cmp.Or(edit.OldConfig.GetTimeZone(), "UTC"); edit.OldConfig != nil && edit.NewConfig != nil && former != cmp.Or(edit.NewConfig.TimeZone, "UTC") {
+			changes = append(changes, s.planning.RecordFormerTimeZone(edit.ID, former, s.rules.Clock.UnixMicros, edit.OldConfig.HasSite)...)
+		}
+	}
+	if len(changes) > 0 {
+		s.publishPlanningChanges(changes)
+	}
+}
+
+// getDepotSummary returns nil unless the depot is configured.
+func (s *State) getDepotSummary(depotID string) *fleet.ConfigSummary {
+	if depot := s.fleet.Depots[depotID]; depot != nil {
+		return depot.Summary
+	}
+	return nil
+}
+
+func (s *State) hasSiteNode(depotID string) bool {
+	return s.getDepotSummary(depotID).HasSite()
 }
 
 // publishPlanningChanges starts a revision. That of a depot stays, since its grants need not be sent again.
@@ -120,8 +146,11 @@ func (s *State) readPlanningItems(caller *wire.Token, filter *wire.PlanningFilte
 }
 
 // GetTariffs is plandata.Table.GetTariffs. It is read-only.
-func (s *State) GetTariffs(depotID string) *planning.Depot {
-	return s.planning.GetTariffs(depotID)
+func (s *State) GetTariffs(depotID string) (tariffs *planning.Depot, timeZone string) {
+	if summary := s.getDepotSummary(depotID); summary != nil {
+		timeZone = cmp.Or(summary.TimeZone, "UTC")
+	}
+	return s.planning.GetTariffs(depotID), timeZone
 }
 
 func isAboutPlanning(read *wire.Read) bool {

@@ -14,7 +14,11 @@ const maxRuleEndCount, maxCoveredDepotCount = 256, 4096
 func (s *State) ListRuleEnds(tier string, after *wire.RuleEndPosition) *wire.RuleEnds {
 	// A clock that was ahead has been corrected, so its rules end again. A smaller difference is this member's lag.
 	if present := s.rules.Clock.GetEarliest(); after.UnixMicros > present+maxClockStep.Microseconds() {
-		return &wire.RuleEnds{Tier: tier, Position: &wire.RuleEndPosition{UnixMicros: present}}
+		gap := &wire.DepotEvent{
+			Kind: wire.DepotEvent_KIND_GAP, UnixMicros: present, Rule: &wire.Rule{Scope: &wire.Scope{Fleet: true}}, // Every filter and token selects that scope.
+			Text: "the store's clock has been set back, so expired " + tier + " rules may be active again",
+		}
+		return &wire.RuleEnds{Tier: tier, Events: []*wire.DepotEvent{gap}, Position: &wire.RuleEndPosition{UnixMicros: present}}
 	}
 	ends, coveredCount := &wire.RuleEnds{Tier: tier}, 0
 	for _, position := range s.rules.Set.ListEnded(ruleset.GetTierIndex(tier), after, maxRuleEndCount) {

@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -27,7 +28,7 @@ func (h *harness) logRuleEnds(records *kv.Memory, query *wire.EventQuery) (ids [
 	page, err := eventlog.ReadPage(records, query)
 	require.NoError(h.t, err)
 	for _, event := range page.Events {
-		ids = append(ids, event.RuleId)
+		ids = append(ids, cmp.Or(event.RuleId, "gap"))
 	}
 	return ids
 }
@@ -51,9 +52,9 @@ func TestRulesEndAgainAfterAClockWasAhead(t *testing.T) {
 	h, records := newFleetHarness(t), &kv.Memory{}
 	h.requireSaved(newRuleWrite("operator", "a", h.newEndingRule("operator", northScope, time.Hour)))
 	require.NoError(t, eventlog.ApplyRuleEnds(records, eventlog.DefaultRetention, 0, &wire.RuleEnds{Tier: "operator", Position: &wire.RuleEndPosition{UnixMicros: h.now.AddDate(1, 0, 0).UnixMicro()}}))
-	assert.Empty(t, h.logRuleEnds(records, &wire.EventQuery{}))
+	assert.Equal(t, []string{"gap"}, h.logRuleEnds(records, &wire.EventQuery{DepotId: "south", TokenDepotIds: []string{"south"}}))
 	h.setTime("2027-01-07T13:00:00Z")
-	assert.Equal(t, []string{"a"}, h.logRuleEnds(records, &wire.EventQuery{}))
+	assert.Equal(t, []string{"gap", "a"}, h.logRuleEnds(records, &wire.EventQuery{}))
 }
 
 func TestEndOfARuleIsSelectedByItsDepots(t *testing.T) {

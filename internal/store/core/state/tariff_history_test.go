@@ -11,7 +11,6 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/accounting"
-	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 // findPriceAt returns what the owner's report at the present time charges for instant.
@@ -81,7 +80,7 @@ func TestEnergyBeforeTooManyTariffsHasNoPrice(t *testing.T) {
 	require.Equal(t, "50EUR", h.findPriceAt(start.Add(50*time.Minute+time.Second), time.UTC))
 }
 
-func TestKnownFaultOfATimeZoneThatChangesBeforeAReport(t *testing.T) {
+func TestWindowsApplyInTheTimeZoneOfTheEnergy(t *testing.T) {
 	h := newFleetHarness(t)
 	tariff := &wire.Tariff{DepotId: "north", Currency: "EUR", BaseMicrosPerKwh: new(int64(1e6))}
 	window := &wire.DailyWindow{Start: h.now.UTC().Format("15:04"), End: h.now.UTC().Add(time.Hour).Format("15:04")}
@@ -94,9 +93,34 @@ func TestKnownFaultOfATimeZoneThatChangesBeforeAReport(t *testing.T) {
 	h.putDepots(depot)
 	location, err := time.LoadLocation(depot.TimeZone)
 	require.NoError(t, err)
-	var failure error
-	if price := h.findPriceAt(drawnAt, location); price != "2EUR" {
-		failure = fmt.Errorf("expected 2EUR, got %s", price)
+	h.waitMinutes(1)
+	afterChange := h.now.Add(-time.Second)
+	for range 2 {
+		require.Equal(t, []string{"2EUR", "1EUR"}, []string{h.findPriceAt(drawnAt, location), h.findPriceAt(afterChange, location)})
+		require.Nil(t, h.submitWrite(newPlanningWrite(&wire.PlanningItem{Tariff: tariff})).Refusal)
 	}
-	knownbug.ExpectFailure(t, "a new time zone reprices unreported energy", "got 1EUR", failure)
+}
+
+func TestOnlyADepotWithASiteNodeKeepsOldTariffs(t *testing.T) {
+	for hasSite, expected := range map[bool][]float64{true: {1}, false: nil} {
+		h, depot := newFleetHarness(t), newDepot("north", "n1", "n2")
+		if depot.HasSite = hasSite; hasSite {
+			depot.Circuits[0].OfflineAmps = new(int32(20))
+			write := newTopologyWrite(nil, depot)
+			write.GetTopology().AllowLoosening = true
+			h.requireSaved(write)
+		}
+		report := &wire.EnergyReport{UnixMicros: h.now.Add(time.Minute).UnixMicro()}
+		for price := range int64(3) {
+			require.Nil(t, h.submitWrite(newPlanningWrite(&wire.PlanningItem{Tariff: &wire.Tariff{DepotId: "north", Currency: "EUR", BaseMicrosPerKwh: new((price + 1) * 1e6)}})).Refusal)
+			h.waitMinutes(50 * 60)
+		}
+		tariffs, _ := h.state.GetTariffs("north")
+		tariffs.ReplacePrices(report, time.UTC)
+		var prices []float64
+		for _, price := range report.Prices {
+			prices = append(prices, price.PricePerKwh)
+		}
+		require.Equal(t, expected, prices, "hasSite %t", hasSite)
+	}
 }

@@ -46,5 +46,8 @@ func (s *State) changeTopology(write *wire.Write, change *wire.TopologyChange) *
 	if !s.isReplaying(migrate.RenamesLeavePlanningItems) {
 		s.renamePlanningItems(plan)
 	}
+	if !s.isReplaying(migrate.NoFormerTariffs) {
+		s.recordFormerTimeZones(plan)
+	}
 	return &wire.WriteResult{Version: s.fleet.TopologyRevision}
 }

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/fleet"
 	"github.com/veltra-depots/ampgrant/internal/store/core/rulebook"
@@ -41,4 +43,26 @@ func (s *State) ListExceededTotalIDs() (ids []string) {
 		}
 	}
 	return ids
+}
+
+// DescribeTotal returns an event that is "enforced" or "blocked" as the total's status is, or nil unless it is active and has a cap history. It is read-only.
+func (s *State) DescribeTotal(ruleID string) *wire.DepotEvent {
+	index := slices.IndexFunc(s.totals.Table.List, func(total *totals.Total) bool { return total.Rule.Id == ruleID })
+	if index < 0 || !s.totals.Table.List[index].Rule.HasCapHistory() {
+		return nil
+	}
+	total := s.totals.Table.List[index]
+	event := &wire.DepotEvent{Kind: wire.DepotEvent_KIND_ENFORCEMENT, RuleId: ruleID, Instance: total.Rule.Version, Tier: total.Rule.Tier, State: "blocked"}
+	for _, budget := range total.Budgets {
+		if depot := s.fleet.Depots[budget.DepotId]; !budget.IsScheduled && depot != nil && depot.LastSummary != nil {
+			event.CoveredDepots = append(event.CoveredDepots, &wire.CoveredDepot{Id: depot.ID, Labels: depot.LastSummary.Labels})
+		}
+	}
+	if len(event.CoveredDepots) == 0 {
+		return nil
+	}
+	if s.totals.IsEnforced(total) {
+		event.State = "enforced"
+	}
+	return event
 }

@@ -31,12 +31,9 @@ func (v *Divider) ReadTotal(caller *wire.Token, ruleID string) *wire.TotalStatus
 	if total == nil {
 		return nil
 	}
-	total = total.clone()
-	for _, budget := range total.Budgets {
-		budget.HeldAmps += v.Fleet.Depots[budget.DepotId].GetUnreportedAmps(budget)
-	}
+	total = v.addUnreportedAmps(total)
 	status := &wire.TotalStatus{
-		IsEnforced: v.isTotalProven(total, func(budget *wire.Budget) bool { return !budget.IsScheduled }),
+		IsEnforced: v.isTotalProven(total, isActiveBudget),
 		IsSecured:  v.isTotalProven(total, func(*wire.Budget) bool { return true }),
 	}
 	for _, budget := range total.Budgets {
@@ -45,6 +42,20 @@ func (v *Divider) ReadTotal(caller *wire.Token, ruleID string) *wire.TotalStatus
 		}
 	}
 	return status
+}
+
+// IsEnforced is that field of ReadTotal. It is read-only.
+func (v *Divider) IsEnforced(total *Total) bool {
+	return v.isTotalProven(v.addUnreportedAmps(total), isActiveBudget)
+}
+
+// addUnreportedAmps returns a copy of total.
+func (v *Divider) addUnreportedAmps(total *Total) *Total {
+	total = total.clone()
+	for _, budget := range total.Budgets {
+		budget.HeldAmps += v.Fleet.Depots[budget.DepotId].GetUnreportedAmps(budget)
+	}
+	return total
 }
 
 // isTotalProven is isTotalHeld, unless a selected budget is that of an offline site, or of a depot whose voltage or base load is unknown.
