@@ -18,7 +18,10 @@ var slowSessionMutations = []directedMutation{
 		{"test/simulation/slow_sessions.go", "number != 0 && !hasBarrier", "number != 0 && (!hasBarrier || true)"},
 	}}},
 	{selectHeldScheduledCap, mutation{"S21 confirmation overtakes a scheduled cap", []edit{
-		{earlyUpdatesFile, "!slices.ContainsFunc(u.ScheduledRules, (*Rule).isCap)", "true"},
+		{"internal/controller/core/reconciler/early.go", "if r.mayLeaseReachWaitingCap(", "if false && r.mayLeaseReachWaitingCap("},
+	}}},
+	{selectHeldScheduledCap, mutation{"S21 confirmation overtakes a scheduled cap with a daily window", []edit{
+		{earlyUpdatesFile, "return rule.isCap() && !rule.hasSingleStart()", "return false"},
 	}}},
 	{selectHeldScheduledCap, mutation{"S21 confirmation overtakes a scheduled cap of the fleet", []edit{
 		{earlyUpdatesFile, "return rule.isCap() && (rule.StartUnixMicros", "return false && (rule.StartUnixMicros"},
