@@ -100,7 +100,7 @@ func (c *Client) connectSocket(ctx context.Context) (*stream.Socket, net.Conn, e
 	if c.GetState() == connectivity.TransientFailure {
 		return nil, nil, errors.New("the latest attempt to connect has failed")
 	}
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout+c.transport.node.GetOpeningAllowance())
 	defer cancel()
 	plain, err := c.transport.node.dialPeer(ctx, c.address)
 	if err != nil {

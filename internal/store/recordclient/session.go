@@ -67,7 +67,7 @@ func (t *networkTransport) runSession(address string, streamNumber uint64) error
 	}
 	defer connection.Close()
 	group, ctx := errgroup.WithContext(t.ctx)
-	s := &session{networkTransport: t, ctx: ctx, leader: rpc.NewRecordsClient(connection), repliedAt: time.Now()}
+	s := &session{networkTransport: t, ctx: ctx, leader: rpc.NewRecordsClient(connection), repliedAt: time.Now().Add(t.node.GetOpeningAllowance())}
 	defer s.end()
 	group.Go(func() error { return s.watchLeader(address) })
 	group.Go(func() error {
@@ -98,7 +98,7 @@ func (s *session) openStream(streamNumber uint64) (err error) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.session = s
+	s.session, s.repliedAt = s, time.Now()
 	close(s.sessionStarted)
 	s.sessionStarted = make(chan struct{})
 	return nil

@@ -154,7 +154,7 @@ func (t *leaderTracker) watchMember(ctx context.Context, member *memberWatch, st
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	silenceTimeout, _ := getTimeouts(t.node)
-	silence := time.AfterFunc(silenceTimeout, cancel)
+	silence := time.AfterFunc(silenceTimeout+t.node.GetOpeningAllowance(), cancel)
 	defer silence.Stop()
 	stream, err := store.WatchMember(ctx, &wire.WatchMemberRequest{}, grpc.WaitForReady(true))
 	if err != nil {
