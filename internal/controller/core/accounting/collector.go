@@ -4,20 +4,13 @@ package accounting
 
 import (
 	"slices"
-	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
-const (
-	maxConnectorCount = 64
-	// maxSilence is the longest time between two Status messages of a connected native charger, which answers each renewal of its lease.
-	maxSilence = 30 * time.Second
-	// maxAgeMicros bounds the times that a charger reports, before its Status.
-	maxAgeMicros = int64(10 * 365 * 24 * time.Hour / time.Microsecond)
-)
+const maxConnectorCount = 64
 
 // Collector belongs to one epoch. Its zero value is ready.
 type Collector struct {
@@ -60,8 +53,8 @@ type charger struct {
 	// identifiesSessions is set once a Status has had connectors.
 	identifiesSessions bool
 	connectors         []connector
-	// statusAt is when the latest Status was received, if id is set.
-	statusAt unit.Instant
+	// statusTime is that of the latest Status.
+	statusTime statusTime
 }
 
 // removedChargers were last in the claim with epoch. Under a later one, their readings
@@ -105,16 +98,11 @@ func (c *Collector) RecordStatus(now unit.Instant, source Charger, status *charg
 		c.chargers = append(c.chargers, charger{})
 	}
 	sender := &c.chargers[source.Handle]
-	at := statusTime{receivedAt: now, clock: status.Clock, previousAt: unit.DistantPast}
-	if sender.id != "" {
-		at.previousAt = sender.statusAt
-	}
-	// An OCPP charger queues its transactions while it is cut off.
-	at.followsSilence = status.Ocpp == nil && (sender.id == "" || now.Sub(sender.statusAt) > maxSilence)
-	sender.id, sender.maxWatts, sender.statusAt = source.ID, max(source.MaxWatts, 1), now
+	at := sender.statusTime.advance(now, status)
+	sender.id, sender.maxWatts, sender.statusTime = source.ID, max(source.MaxWatts, 1), at
 	if sender.identifiesSessions = sender.identifiesSessions || len(status.Connectors) > 0 || status.Ocpp != nil; !sender.identifiesSessions {
 		c.addReading(sender.getConnector(1), reading{
-			start: unit.DistantPast, takenAt: now, energyWh: status.SessionEnergyWh, hasEnded: status.DemandMaxAmps == 0,
+			start: unit.DistantPast, takenAt: at.sentAt, energyWh: status.SessionEnergyWh, hasEnded: status.DemandMaxAmps == 0,
 			mayFollowGap: at.followsSilence, unobservedSince: at.previousAt,
 		})
 	}
@@ -138,28 +126,10 @@ func (c *charger) getConnector(id uint32) *connector {
 	return &c.connectors[len(c.connectors)-1]
 }
 
-// statusTime relates a charger's clock to the owner's.
-type statusTime struct {
-	receivedAt unit.Instant
-	clock      int64
-	// previousAt is when this owner received the charger's previous Status, or unit.DistantPast.
-	previousAt     unit.Instant
-	followsSilence bool
-}
-
-// convert returns defaultInstant for a time that is unknown or implausible.
-func (t statusTime) convert(clock int64, defaultInstant unit.Instant) unit.Instant {
-	ageMicros := t.clock - min(clock, t.clock)
-	if clock == 0 || ageMicros < 0 || ageMicros > maxAgeMicros {
-		return defaultInstant
-	}
-	return t.receivedAt.Add(-time.Duration(ageMicros) * time.Microsecond)
-}
-
 func (c *Collector) recordConnector(at statusTime, handle int, target *connector, reported *chargerpb.Connector, findVehicle func(key []byte) string) {
 	newReading := func(session *chargerpb.Session, takenAt int64) reading {
 		return reading{
-			sessionID: session.Id, start: at.convert(session.StartedAt, unit.DistantPast), takenAt: at.convert(takenAt, at.receivedAt),
+			sessionID: session.Id, start: at.convert(session.StartedAt, unit.DistantPast), takenAt: at.convert(takenAt, at.sentAt),
 			energyWh: session.EnergyWh, vehicleID: findVehicle(session.VehicleKey),
 			startRegisterWh: session.GetStartRegisterWh(), hasRegister: session.StartRegisterWh != nil, lacksFinalReading: session.LacksFinalReading,
 			unobservedSince: at.previousAt,
@@ -205,7 +175,7 @@ func (c *Collector) recordIdleRegister(at statusTime, target *connector, reporte
 	}
 	target.hasIdleRegister, target.idleAfterID, c.hasBoundary = true, last.GetId(), true
 	target.queueReading(reading{
-		sessionID: last.GetId(), start: unit.DistantPast, takenAt: at.convert(reported.RegisterSampledAt, at.receivedAt),
+		sessionID: last.GetId(), start: unit.DistantPast, takenAt: at.convert(reported.RegisterSampledAt, at.sentAt),
 		startRegisterWh: *reported.RegisterWh, hasEnded: true, hasRegister: true, isIdle: true,
 	})
 }
