@@ -63,11 +63,12 @@ They used the exemptions of three known faults: 72 sessions that native firmware
 The load now has caps in watts and percent, daily windows, an `uncontrolled` station, firmware that takes 4 s to apply a limit, two sites on 512 kbit/s that receive large batches, and servers that run for a third of the time.
 Five more planted errors fail the new checks. They alter the stored record, which has none of these, so it did not have to be replaced.
 
-Seeds 9101 and 9102 ran without these additions at 3910687e, and 9103 to 9106 with them, on four cores of a busy machine. No limit was exceeded, and no acknowledged write was lost outside a restore's last second.
+Seeds 9101 and 9102 ran without these additions at 3910687e, and 9103 to 9108 with them, on four cores of a busy machine. No limit was exceeded, and no acknowledged write was lost outside a restore's last second.
 
 | Violation | Seeds | Cause |
 |---|---|---|
 | A session of 21 s was listed 34 s late, and ended before its start | 9104 | The product. A site that was paused dated an old `Status` on its arrival. |
+| An OCPP vehicle was never resumed | 9108 | The product. Its station rebooted between the end of a pause and its queued stop, and the new connection knew of no pause. |
 | A billing message arrived twice | 9101 | The check. It missed the outbox's mark for an id with a suffix. |
 | The same, without a mark | 9102, 9105, 9106 | A known fault that had no exemption: the CSMS's reply is lost while the outbox is unreachable. |
 | A site's final status got 503 | 9103 | The load. The status listed 2,100 active rules, which did not pass the uplink in 3 s. Those rules now start tomorrow. |
