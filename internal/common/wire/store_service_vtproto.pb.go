@@ -356,6 +356,7 @@ func (m *WriteRequest) CloneVT() *WriteRequest {
 	r := new(WriteRequest)
 	r.Sequence = m.Sequence
 	r.Write = m.Write.CloneVT()
+	r.IsBelowShare = m.IsBelowShare
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -372,6 +373,7 @@ func (m *WriteReplies) CloneVT() *WriteReplies {
 		return (*WriteReplies)(nil)
 	}
 	r := new(WriteReplies)
+	r.IsOperatorLoad = m.IsOperatorLoad
 	if rhs := m.Replies; rhs != nil {
 		tmpContainer := make([]*WriteReply, len(rhs))
 		for k, v := range rhs {
@@ -1082,6 +1084,9 @@ func (this *WriteRequest) EqualVT(that *WriteRequest) bool {
 	if !this.Write.EqualVT(that.Write) {
 		return false
 	}
+	if this.IsBelowShare != that.IsBelowShare {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1114,6 +1119,9 @@ func (this *WriteReplies) EqualVT(that *WriteReplies) bool {
 				return false
 			}
 		}
+	}
+	if this.IsOperatorLoad != that.IsOperatorLoad {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2306,6 +2314,16 @@ func (m *WriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsBelowShare {
+		i--
+		if m.IsBelowShare {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Write != nil {
 		size, err := m.Write.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2353,6 +2371,16 @@ func (m *WriteReplies) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsOperatorLoad {
+		i--
+		if m.IsOperatorLoad {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Replies) > 0 {
 		for iNdEx := len(m.Replies) - 1; iNdEx >= 0; iNdEx-- {
@@ -3240,6 +3268,9 @@ func (m *WriteRequest) SizeVT() (n int) {
 		l = m.Write.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsBelowShare {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3255,6 +3286,9 @@ func (m *WriteReplies) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsOperatorLoad {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5647,6 +5681,26 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBelowShare", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBelowShare = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5732,6 +5786,26 @@ func (m *WriteReplies) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOperatorLoad", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOperatorLoad = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
