@@ -37,6 +37,18 @@ A control follower also sent those batches when its own record replica was stale
 
 The lag stayed between 0.2 and 0.5 s behind the rate limit, and between 0.2 and 0.9 s with random loss.
 
+### A burst
+
+One batch of 100,000 rules is in the log before any lag has lasted 500 ms. Behind 4 Mbit/s, the leader's death then stopped safety writes for 8 s, or for 31 s if the link had been fast at first and so is not compressed.
+
+| Option | Verdict |
+|---|---|
+| Start the limit at once | Not built. The fast majority has most of the batch within the first 250 ms |
+| The socket's room, for the failover's majority | Not built. It is unlimited for a link that was near when it connected |
+| **The follower may lack what it has taken in the last 250 ms, and a margin** | Chosen, for the routine bulk lanes. The first safety write took 0.39 s on both links. With a margin of 128 KiB instead of 64, the uncompressed one had 1.04 s |
+
+On loopback, batches of 500 to 100,000 rules took as long as before, in one run each on a busy machine. A batch for which the slow follower needs over 4.5 s gets 504, as behind a slow majority.
+
 ### What 600,000 chargers showed
 
 The first version also bounded the apply lag of every follower of the majority, at 10 s in the control group and 20 s in the record group, and held a record batch for up to 5 s. It had two runs on 16 machines, of which two stores lost up to 60% and 25% to steal.

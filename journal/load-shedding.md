@@ -45,4 +45,4 @@ single writes waited 0.4 s each, so that 861 found no connection in time and the
 | Treat every batch as bulk | Not built. A batch of 20 rules would wait for each topology edit, and for the pause after it. |
 | A lane for operators' batches of 16 or more operations | Chosen. Its window is a quarter of that for single writes, so less work precedes a safety write. |
 
-That window admits about 25,000 changes a second in such batches if a commit takes 70 ms. Tokens that flood the tier with single writes still share one lane with the others.
+That window admits about 25,000 changes a second in such batches if a commit takes 70 ms. Tokens that flood the tier with single writes share one lane with the others, which [overtake them](bugs/load-one-token-crowds-out-its-tier.md).

@@ -23,7 +23,7 @@ Its lag throttled routine writes for 25 to 30 s, and the depots took a minute to
 | `TCP_RTO_MAX_MS` | Not built. It needs Linux 6.15, and its least value is 1 s |
 | **A new connection attempt every 100 ms** | Chosen. The first attempt continues, so a distant peer still connects. Site nodes make only that one |
 
-A follower sees the same silence in the controllers' heartbeats, so a new leader keeps the rest of the grace period. No balancing runs in it, since that could give depots to a controller that never returns.
+A follower sees the same silence in the controllers' heartbeats, so a new leader keeps the rest of the grace period. It also [knows the cuts](bugs/load-cut-before-leader-change-waits-for-grace.md) of earlier terms. No balancing runs in that period, since that could give depots to a controller that never returns.
 
 ## Results
 
@@ -39,5 +39,3 @@ So the grace period costs a cut in a dead controller's depot the usual 250 ms of
 ## What remains
 
 After a partition of 3.4 s, writes resumed 2.5 s later, against 0.3 s after one of 7 s. The watches' connections survive so short a one, and wait for their next retransmission. No controller timed out.
-
-The leader knows only the cuts of its own term. One that an earlier leader saved, for a controller that does not return from the outage, waits for the end of the grace period.

@@ -119,3 +119,19 @@ the fleet and gave it up at once.
 
 The guess that the controllers caused the 2.9 s was at best half right. A gateway drained in 1.5 s, and its chargers then wait up to 5 s on their standby sessions before
 they reconnect. The next gateway drained meanwhile and took that session too. A drain now outlasts the wait, and a restart of all gateways takes 100 s instead of 12.
+
+## A second failure
+
+A charger that waits 1 to 5 s to replace its connection has one path, and probed it every 25 s. If that gateway froze after the first had restarted, cuts took up to 3.5 s.
+
+| Option | Verdict |
+|---|---|
+| Reconnect at once | Not built. The handshakes were what delayed the cuts in a storm |
+| A second session in place of the connection | Not built. It costs the least traffic, but the firmware, the gateway and the owner each know one session |
+| The owner sends through a third gateway | Not possible. The charger's NAT has no mapping for it |
+| **Probe the only path every 300 ms, from 1 s after the loss and for at most 15 s** | Chosen. Cuts took at most 0.49 s, in one run each with two and three gateways and 180 chargers |
+
+By calculation that adds about 7 probes to the handshake of each charger of a failed gateway. A storm at full size was not measured.
+
+Two gateways that go silent together leave the owner no way to the charger, so only the charger can notice. To do so within a second, each must exchange a frame about three times a second at all times:
+200,000 frames/s for 60,000 chargers, and over 10 MB a day for each instead of 1.85. That stays a known fault. So does the time in which the chargers of two gateways look for the one that has returned.

@@ -81,7 +81,7 @@ func (s *server) submitItems(ctx context.Context, caller *wire.Token, items []bu
 		case item.err != nil:
 		case !s.shedder.admitWrite(now, item.write.Priority, backlog):
 			pending.Go(func() { item.err = refuse() })
-		case item.write.Priority == wire.Priority_PRIORITY_OPERATOR && !s.shedder.limiter.admitWrite(now, limitedOperatorBatch):
+		case item.write.Priority == wire.Priority_PRIORITY_OPERATOR && !s.shedder.limiter.admitWrite(now, limitedOperatorBatch, item.write.TokenId):
 			item.err = errWriteLimited
 		case s.needsPacing(item.write):
 			pending.Go(func() { item.result, item.err = s.writeStore(ctx, caller, item.parameters, item.write) })

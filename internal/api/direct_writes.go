@@ -146,7 +146,7 @@ func (d *directWriter) StartRequest(request *http.Request, body []byte, response
 		d.sampleWaits(response)
 	}
 	// The loop limits the node's rate of refusals, and decoding is a third of its work.
-	if caller.Role == token.RoleOperator && d.shedder.limiter.refuseOperatorWrite(exchange.startTime) {
+	if caller.Role == token.RoleOperator && d.shedder.limiter.refuseOperatorWrite(exchange.startTime, caller.Id) {
 		return d.queueRefusal(exchange)
 	}
 	var write *wire.Write
@@ -162,12 +162,13 @@ func (d *directWriter) StartRequest(request *http.Request, body []byte, response
 	if input.addCaller(write, caller); d.needsPacing(write) {
 		return nil
 	}
-	if !d.shedder.admitWrite(exchange.startTime, write.Priority, d.countWrite(write.Priority)) {
+	exchange.class, exchange.tokenID = getLimitedClass(write), caller.Id
+	if !d.shedder.admitWrite(exchange.startTime, write.Priority, d.countWrite(write.Priority)) && !d.shedder.limiter.isBelowShare(exchange.class, caller.Id) {
 		ctx, cancel := context.WithCancel(context.Background())
 		go func() { exchange.respond(nil, d.shedder.refuseAfterDelay(ctx)) }()
 		return cancel
 	}
-	if exchange.class = getLimitedClass(write); !d.shedder.limiter.admitWrite(exchange.startTime, exchange.class) {
+	if !d.shedder.limiter.admitWrite(exchange.startTime, exchange.class, caller.Id) {
 		return d.queueRefusal(exchange)
 	}
 	if cancel, err = d.store.StartWrite(write, exchange.finishWrite); err != nil {
@@ -237,10 +238,11 @@ type directWrite struct {
 	startTime   time.Time
 	notices     []string
 	class       limitedClass
+	tokenID     string
 }
 
 func (w *directWrite) finishWrite(result *wire.WriteResult, err error) {
-	w.server.shedder.limiter.finishWrite(w.class, w.startTime, time.Now(), err == nil && result.Refusal == nil)
+	w.server.shedder.limiter.finishWrite(w.class, w.tokenID, w.startTime, time.Now(), err == nil && result.Refusal == nil)
 	w.respond(result, err)
 }
 

@@ -170,6 +170,10 @@ func (s *fakeStore) WatchDirectory(ctx context.Context, handle func(*wire.Direct
 	}
 }
 
+func (s *fakeStore) IsOperatorLoad() bool {
+	return false
+}
+
 func (s *fakeStore) IsDirectoryFresh() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

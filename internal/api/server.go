@@ -32,6 +32,7 @@ type storeClient interface {
 	Write(context.Context, *wire.Write) (*wire.WriteResult, error)
 	StartWrite(write *wire.Write, handleResult func(*wire.WriteResult, error)) (cancel func(), err error)
 	FlushWrites()
+	IsOperatorLoad() bool
 	Read(context.Context, *wire.Read) (*wire.ReadResult, error)
 	WatchDirectory(context.Context, func(*wire.Directory))
 	IsDirectoryFresh() bool
@@ -90,7 +91,7 @@ func newServer(localNode *node.Node, store storeClient, draining <-chan struct{}
 		pacer:         newPacer(),
 		timelines:     newTimelineLimiter(),
 		gate:          newRequestGate(),
-		shedder:       new(shedder),
+		shedder:       &shedder{limiter: writeLimiter{isOperatorLoad: store.IsOperatorLoad}},
 		pauses:        newPauseDetector(),
 		metrics:       newMetrics(localNode.Registry, admission, memory),
 		draining:      draining,

@@ -50,11 +50,11 @@ func (s *server) writeStore(ctx context.Context, caller *wire.Token, parameters 
 		return nil, err
 	}
 	class, startTime := getLimitedClass(write), time.Now()
-	if !s.shedder.limiter.admitWrite(startTime, class) {
+	if !s.shedder.limiter.admitWrite(startTime, class, caller.Id) {
 		return nil, errWriteLimited
 	}
 	result, err := s.store.Write(ctx, write)
-	s.shedder.limiter.finishWrite(class, startTime, time.Now(), err == nil && result.Refusal == nil)
+	s.shedder.limiter.finishWrite(class, caller.Id, startTime, time.Now(), err == nil && result.Refusal == nil)
 	switch err := cmp.Or(err, getRefusalError(result)); {
 	case err != nil:
 		return nil, err
@@ -104,7 +104,7 @@ func (s *server) admitWrite(ctx context.Context, caller *wire.Token, write *wire
 	if write.DryRun {
 		priority = wire.Priority_PRIORITY_OPERATOR
 	}
-	if !s.shedder.admitWrite(time.Now(), priority, s.gate.getBacklog(caller.Role)) {
+	if !s.shedder.admitWrite(time.Now(), priority, s.gate.getBacklog(caller.Role)) && !s.shedder.limiter.isBelowShare(getLimitedClass(write), caller.Id) {
 		return s.shedder.refuseAfterDelay(ctx)
 	}
 	if write.DryRun || !s.needsPacing(write) {

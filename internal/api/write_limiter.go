@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/api/httploop"
+	"github.com/veltra-depots/ampgrant/internal/common/fair"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
@@ -121,8 +122,13 @@ type writeSample struct {
 
 // writeLimiter refuses routine writes while their clients cannot send them in time. Its zero value is ready for use.
 type writeLimiter struct {
+	// isOperatorLoad, unless it is nil, has the store's view, which includes batches and the other api nodes.
+	isOperatorLoad func() bool
+
 	mutex          sync.Mutex
 	inFlightCounts [limitedOperatorBatch]int
+	// tokenShares keeps one token's flood from getting the others of its tier refused.
+	tokenShares [limitedOperatorBatch]fair.Shares
 	// startMicrosSum is that of the writes in flight, from limiterOrigin.
 	startMicrosSum int64
 	// operatorLimit applies to the writes of both tiers, and utilityLimit only to the utilities' own.
@@ -160,7 +166,7 @@ func (q *clientQueue) addInterval(now time.Time, duration time.Duration, arrival
 }
 
 // admitWrite must be followed by finishWrite if it admits a single write.
-func (l *writeLimiter) admitWrite(now time.Time, class limitedClass) (isAdmitted bool) {
+func (l *writeLimiter) admitWrite(now time.Time, class limitedClass, tokenID string) (isAdmitted bool) {
 	if class == unlimitedWrite {
 		return true
 	}
@@ -169,10 +175,11 @@ func (l *writeLimiter) admitWrite(now time.Time, class limitedClass) (isAdmitted
 	if class == limitedOperatorBatch {
 		return now.Sub(l.refusedAt) >= batchRefusalDuration
 	}
-	if l.refuseWriteLocked(now, class) {
+	if l.refuseWriteLocked(now, class, tokenID) {
 		return false
 	}
 	l.sample.arrivalCounts[class]++
+	l.tokenShares[class].AddTask(tokenID)
 	l.startMicrosSum += now.Sub(limiterOrigin).Microseconds()
 	if l.inFlightCounts[class]++; l.countInFlightLocked() > l.sample.peakCount {
 		l.sample.peakCount, l.sample.utilityCount = l.countInFlightLocked(), l.inFlightCounts[limitedUtilityWrite]
@@ -181,13 +188,20 @@ func (l *writeLimiter) admitWrite(now time.Time, class limitedClass) (isAdmitted
 }
 
 // refuseOperatorWrite lets the caller refuse a write before it is decoded. If it returns false, admitWrite decides.
-func (l *writeLimiter) refuseOperatorWrite(now time.Time) (isRefused bool) {
+func (l *writeLimiter) refuseOperatorWrite(now time.Time, tokenID string) (isRefused bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.refuseWriteLocked(now, limitedOperatorWrite)
+	return l.refuseWriteLocked(now, limitedOperatorWrite, tokenID)
 }
 
-func (l *writeLimiter) refuseWriteLocked(now time.Time, class limitedClass) (isRefused bool) {
+// isBelowShare reports whether the token has far fewer single writes in flight than the others of its tier.
+func (l *writeLimiter) isBelowShare(class limitedClass, tokenID string) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return class < limitedOperatorBatch && l.tokenShares[class].IsBelowShare(tokenID)
+}
+
+func (l *writeLimiter) refuseWriteLocked(now time.Time, class limitedClass, tokenID string) (isRefused bool) {
 	if now.Sub(l.sample.startTime) >= limiterInterval {
 		l.endSampleLocked(now)
 	}
@@ -196,7 +210,7 @@ func (l *writeLimiter) refuseWriteLocked(now time.Time, class limitedClass) (isR
 	} else {
 		isRefused = l.utilityLimit.refuseWrite(now, l.inFlightCounts[class])
 	}
-	if isRefused {
+	if isRefused = isRefused && !l.tokenShares[class].IsBelowShare(tokenID); isRefused {
 		l.sample.arrivalCounts[class]++
 		l.refusedAt = now
 	}
@@ -217,12 +231,13 @@ func (l *writeLimiter) recordWaits(waits httploop.Waits) {
 }
 
 // finishWrite ignores the latency of a write that is not saved, which may have skipped the log or waited for a leader.
-func (l *writeLimiter) finishWrite(class limitedClass, startTime, now time.Time, isSaved bool) {
+func (l *writeLimiter) finishWrite(class limitedClass, tokenID string, startTime, now time.Time, isSaved bool) {
 	if class >= limitedOperatorBatch {
 		return
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.tokenShares[class].RemoveTask(tokenID)
 	l.startMicrosSum -= startTime.Sub(limiterOrigin).Microseconds()
 	if l.inFlightCounts[class]--; !isSaved {
 		return
@@ -269,7 +284,8 @@ func (l *writeLimiter) endSampleLocked(now time.Time) {
 		l.operatorLimit.halveCount(now, sample.peakCount)
 		// No write of an operator may get a utility's refused, and refusals cost this node's CPU too.
 		isStoreBusyWithUtilities := (areOperatorsShed || l.utilityLimit.isActive(now)) && queueingDelay-socketWait > max(minQueueingDelay, socketWait) && sample.utilityCount >= max(minLimitedCount, sample.peakCount*3/4)
-		if isStoreBusyWithUtilities || sample.arrivalCounts[limitedUtilityWrite] > sample.arrivalCounts[limitedOperatorWrite] && 2*sample.utilityCount > sample.peakCount {
+		isNodeBusyWithUtilities := sample.arrivalCounts[limitedUtilityWrite] > sample.arrivalCounts[limitedOperatorWrite] && 2*sample.utilityCount > sample.peakCount
+		if (isStoreBusyWithUtilities || isNodeBusyWithUtilities) && (l.isOperatorLoad == nil || !l.isOperatorLoad()) {
 			l.utilityLimit.halveCount(now, sample.utilityCount)
 		}
 		l.lateCount = 0

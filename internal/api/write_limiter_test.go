@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/api/httploop"
 	"github.com/veltra-depots/ampgrant/internal/common/node/nodetest"
@@ -66,17 +67,17 @@ func (m *poolModel) runFor(duration time.Duration, offeredRate, servedRate int) 
 		}
 		for count := 0; count < servedRate && len(m.inStore) > 0 && m.now.Sub(m.inStore[0].startedAt) >= m.baseLatency; count++ {
 			saved := m.inStore[0]
-			m.limiter.finishWrite(saved.class, saved.startedAt, m.now, true)
+			m.limiter.finishWrite(saved.class, "flood", saved.startedAt, m.now, true)
 			m.inStore, m.idle = m.inStore[1:], append(m.idle, modelConnection{saved.startedAt, m.now})
 			result.savedCount, result.maxDelay = result.savedCount+1, max(result.maxDelay, m.now.Sub(saved.scheduledAt))
 		}
 		for ; len(m.held) > 0 && m.now.Sub(m.held[0].startedAt) >= modelHoldDuration; m.held = m.held[1:] {
-			m.limiter.finishWrite(m.held[0].class, m.held[0].startedAt, m.now, false)
+			m.limiter.finishWrite(m.held[0].class, "flood", m.held[0].startedAt, m.now, false)
 			m.idle = append(m.idle, modelConnection{m.held[0].startedAt, m.now})
 		}
 		// A connection is freed now and then, since the throttle admits a few writes.
 		if len(m.held) > 0 && m.now.UnixMilli()%20 == 0 {
-			m.limiter.finishWrite(m.held[0].class, m.held[0].startedAt, m.now, false)
+			m.limiter.finishWrite(m.held[0].class, "flood", m.held[0].startedAt, m.now, false)
 			m.held, m.idle = m.held[1:], append(m.idle, modelConnection{m.held[0].startedAt, m.now})
 		}
 		for len(m.queued) > 0 && len(m.idle) > 0 && m.now.Sub(m.idle[0].answeredAt) >= modelTurnaround {
@@ -86,7 +87,7 @@ func (m *poolModel) runFor(duration time.Duration, offeredRate, servedRate int) 
 				m.limiter.recordWaits(httploop.Waits{Handler: connection.answeredAt.Sub(connection.startedAt), Client: m.now.Sub(connection.answeredAt)})
 			}
 			switch write.startedAt = m.now; {
-			case !m.limiter.admitWrite(m.now, write.class):
+			case !m.limiter.admitWrite(m.now, write.class, "flood"):
 				m.idle = append(m.idle, modelConnection{m.now, m.now})
 				result.refusedCounts[write.class]++
 			case m.holdsOperators && write.class == limitedOperatorWrite:
@@ -172,6 +173,26 @@ func TestClientThatWaitsOnlyForDistantStoresIsNotRefused(t *testing.T) {
 	assert.Zero(t, model.runFor(time.Minute, 10, 100).refusedCounts)
 }
 
+func TestUtilitiesAreNotRefusedForTheLoadOfOperatorsOnOtherNodes(t *testing.T) {
+	model := newPoolModel(1000)
+	model.utilityTenths, model.limiter.isOperatorLoad = 10, func() bool { return true }
+	model.runFor(5*time.Second, 10, 15)
+	assert.Zero(t, model.runFor(5*time.Second, 10, 3).refusedCounts)
+}
+
+func TestOneTokensFloodGetsNoOtherOfItsTierRefused(t *testing.T) {
+	model := newPoolModel(1000)
+	model.utilityTenths = 0
+	model.runFor(5*time.Second, 10, 15)
+	refusedCount := 0
+	for range 500 {
+		refusedCount += model.runFor(20*time.Millisecond, 20, 10).refusedCounts[limitedOperatorWrite]
+		require.True(t, model.limiter.admitWrite(model.now, limitedOperatorWrite, "other"))
+		model.limiter.finishWrite(limitedOperatorWrite, "other", model.now, model.now, false)
+	}
+	assert.Positive(t, refusedCount)
+}
+
 func TestLimitedNodeRefusesOperatorsAtOnceAndNoHigherTier(t *testing.T) {
 	f := newFixture(t)
 	s := newServer(nodetest.New(t, f.authority, pki.RoleAPI, "api-2"), f.store, nil)
@@ -187,7 +208,7 @@ func TestLimitedNodeRefusesOperatorsAtOnceAndNoHigherTier(t *testing.T) {
 	revision := f.store.getRevision()
 	assert.Equal(t, http.StatusTooManyRequests, putRule("operator"))
 	assert.Equal(t, revision, f.store.getRevision())
-	assert.False(t, s.shedder.limiter.admitWrite(s.shedder.limiter.refusedAt, limitedOperatorBatch))
+	assert.False(t, s.shedder.limiter.admitWrite(s.shedder.limiter.refusedAt, limitedOperatorBatch, ""))
 	assert.Equal(t, http.StatusOK, putRule("utility"))
 	assert.Equal(t, http.StatusOK, putRule("safety"))
 	assert.Zero(t, s.shedder.limiter.inFlightCounts)

@@ -258,6 +258,7 @@ func (s *session) receiveUpdates(stream storeclient.SessionStream) error {
 			if err := s.largeUpdates.addParts(message.DeferredParts); err != nil {
 				return err
 			}
+			s.watchdog.Reset(s.controller.periods.streamTimeout) // On a full link, confirmations take turns with the parts.
 			continue
 		}
 		if message.EarlyUpdate != nil {

@@ -12,17 +12,17 @@ const (
 	failoverRefillBytes       = int(minFailoverBytesPerSecond * timerInterval / time.Second)
 )
 
-// failoverGate is a part of the linkGate. Its zero value limits nothing.
+// failoverGate is a part of the linkGate.
 type failoverGate struct {
 	isLimited bool
-	// roomBytes is the room at the latest measurement, less what was proposed since.
-	roomBytes int
+	// These two are the room at the latest measurement, less what was proposed since. The second is for the bulk lanes.
+	roomBytes, burstRoomBytes int
 	// debtBytes is what each lane has proposed without room, and minFailoverBytesPerSecond has not yet covered.
 	debtBytes [laneCount]int
 }
 
 func (g *failoverGate) lacksRoom(l lane) bool {
-	return g.isLimited && g.roomBytes <= 0 && l.isRoutine()
+	return l.isRoutine() && (g.isLimited && g.roomBytes <= 0 || l.isBulk() && g.burstRoomBytes <= 0)
 }
 
 func (g *failoverGate) isClosed(l lane) bool {
@@ -38,11 +38,12 @@ func (g *failoverGate) chargeProposal(proposed *proposal, sizeBytes int) {
 		g.debtBytes[chargedLane] += sizeBytes
 	}
 	g.roomBytes -= sizeBytes
+	g.burstRoomBytes -= sizeBytes
 }
 
-// setRoom takes the result of MeasureFailoverRoom, and must be called every timerInterval.
-func (g *failoverGate) setRoom(roomBytes int) {
-	g.isLimited, g.roomBytes = roomBytes < math.MaxInt, roomBytes
+// setRoom takes the results of MeasureFailoverRoom and MeasureBurstRoom, and must be called every timerInterval.
+func (g *failoverGate) setRoom(roomBytes, burstRoomBytes int) {
+	g.isLimited, g.roomBytes, g.burstRoomBytes = roomBytes < math.MaxInt, roomBytes, burstRoomBytes
 	for l := range g.debtBytes {
 		g.debtBytes[l] = max(g.debtBytes[l]-failoverRefillBytes, 0)
 	}

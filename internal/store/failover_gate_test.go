@@ -30,6 +30,24 @@ func TestLaggingFollowerSlowsOnlyRoutineLanesAndStopsNone(t *testing.T) {
 	})
 }
 
+func TestLackOfBurstRoomHoldsOnlyLargeRoutineWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := newSlowLink(t, 100<<20)
+		link.log.burstRoomBytes = new(0)
+		link.runFor(2*timerInterval, func() {})
+		for _, l := range []lane{laneBulkSafety, laneBulkOperator} {
+			link.submitProposal(l, 1<<20)
+		}
+		link.runFor(time.Second, func() { link.submitProposal(laneOperator, 1000) })
+		assert.Len(t, link.outcomes[laneBulkSafety].commitDelays, 1)
+		assert.Empty(t, link.outcomes[laneBulkOperator].commitDelays)
+		assert.Len(t, link.outcomes[laneOperator].commitDelays, int(time.Second/timerInterval))
+		link.log.burstRoomBytes = nil
+		link.runFor(time.Second, func() {})
+		assert.Len(t, link.outcomes[laneBulkOperator].commitDelays, 1)
+	})
+}
+
 func TestRecordReplicaLagsFromTenSecondsUntilItHasCaughtUp(t *testing.T) {
 	var actual []bool
 	isLagging := false

@@ -36,7 +36,11 @@ func (p *proposer) advanceFragmentsLocked(l lane) (hasAdvanced bool) {
 	if !gate.needsFragment(whole) || p.fragmentInLogBytes >= fragmentWindowCount*maxFragmentBytes || gate.isClosed(whole) {
 		return false
 	}
-	data := whole.data[proposalIDBytes:][:gate.getFragmentBytes()]
+	fragmentBytes := gate.getFragmentBytes()
+	if l.isRoutine() && l.isBulk() {
+		fragmentBytes = min(fragmentBytes, max(gate.failover.burstRoomBytes, minFragmentBytes))
+	}
+	data := whole.data[proposalIDBytes:][:fragmentBytes]
 	if err := p.proposeFragmentLocked(&wire.Fragment{Lane: uint32(l), Index: whole.fragmentCount, Data: data}); err != nil {
 		// Without its last fragment in the log, it will never be applied.
 		p.lanes.dequeueProposal(l).handleFailure(err)

@@ -192,13 +192,24 @@ func (s *laneSet) enqueueProposal(submitted *proposal) {
 		s.queuedBytes[replaced.lane] -= replaced.sizeBytes
 		*replaced = *submitted
 	} else {
-		s.queues[submitted.lane] = append(s.queues[submitted.lane], submitted)
+		s.queues[submitted.lane] = slices.Insert(s.queues[submitted.lane], s.findQueueIndex(submitted), submitted)
 		if submitted.writer != (depotWriter{}) {
 			s.gate.waitingWrites[submitted.writer] = submitted
 		}
 	}
 	s.backlogBytes[submitted.lane] += submitted.getBacklogBytes()
 	s.queuedBytes[submitted.lane] += submitted.sizeBytes
+}
+
+// findQueueIndex lets the writes of other tokens overtake one token's flood.
+func (s *laneSet) findQueueIndex(submitted *proposal) int {
+	queue := s.queues[submitted.lane]
+	if submitted.isBelowShare {
+		if index := slices.IndexFunc(queue, func(p *proposal) bool { return !p.isBelowShare && !p.hasProposedFragments() }); index >= 0 {
+			return index
+		}
+	}
+	return len(queue)
 }
 
 // getAdmissionOrder puts the higher tiers first. The two lower bulk lanes take turns, so that neither starves the other.

@@ -41,7 +41,9 @@ type depotWriter struct {
 }
 
 func newLinkGate() linkGate {
-	return linkGate{routineRoomBytes: math.MaxInt, controllerRoomBytes: math.MaxInt, waitingWrites: map[depotWriter]*proposal{}}
+	return linkGate{
+		routineRoomBytes: math.MaxInt, controllerRoomBytes: math.MaxInt, waitingWrites: map[depotWriter]*proposal{}, failover: failoverGate{burstRoomBytes: math.MaxInt},
+	}
 }
 
 // isClosed is never true for safety writes, meter readings and the leader's own entries.
@@ -70,10 +72,10 @@ func (p *proposer) isHoldingControllers() bool {
 // measureLinks must be called every timerInterval.
 func (p *proposer) measureLinks() {
 	routineRoomBytes, controllerRoomBytes := p.log.MeasureRoom(maxRoutineLinkDelay), p.log.MeasureRoom(maxControllerLinkDelay)
-	failoverRoomBytes := p.log.MeasureFailoverRoom()
+	failoverRoomBytes, burstRoomBytes := p.log.MeasureFailoverRoom(), p.log.MeasureBurstRoom()
 	p.mutex.Lock()
 	defer p.unlockAndSend()
-	p.lanes.gate.failover.setRoom(failoverRoomBytes)
+	p.lanes.gate.failover.setRoom(failoverRoomBytes, burstRoomBytes-p.fragmentInLogBytes)
 	p.lanes.gate.routineRoomBytes, p.lanes.gate.controllerRoomBytes = routineRoomBytes, controllerRoomBytes
 	p.refillWindowsLocked()
 	for l := range laneCount {

@@ -76,7 +76,6 @@ func (h *controllerHistory) recordExpiry(now time.Time) {
 // livenessTable holds the timeouts of the registered controllers. Each term has its own.
 type livenessTable struct {
 	baseTimeout time.Duration
-	waitingCuts waitingCutTable
 
 	mutex       sync.Mutex
 	controllers map[state.ControllerID]*controllerLiveness
@@ -106,7 +105,6 @@ func (l *livenessTable) getDeadlineLocked(id state.ControllerID, now time.Time) 
 }
 
 func (l *livenessTable) setRegistered(entries []*wire.ControllerEntry, now time.Time) {
-	l.waitingCuts.setRegistered(entries)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	previous := maps.Clone(l.controllers)

@@ -41,6 +41,7 @@ type machine struct {
 	// each move of a depot, and the applier waits for those readers.
 	depotEntries      []*wire.DepotEntry
 	depotEntriesMutex sync.Mutex
+	waitingCuts       waitingCutTable
 
 	// fragments belongs to the goroutine that calls Apply, Snapshot and Restore.
 	fragments  fragmentTable
@@ -137,6 +138,7 @@ func (m *machine) applyGroup(term *leaderTerm, group []*proposal) error {
 		apply = m.state.ReplayGroup
 	}
 	if err := apply(entries, func(next *state.Effects) {
+		m.waitingCuts.recordEffects(next, entries[len(effects)].UnixMicros, time.Now())
 		effects = append(effects, next)
 		m.comparison.addEffects(m.state.GetRevision(), next)
 	}); err != nil {
@@ -145,7 +147,9 @@ func (m *machine) applyGroup(term *leaderTerm, group []*proposal) error {
 	for index, applied := range group {
 		if term != nil {
 			term.publishEffectsLocked(applied, effects[index])
-			term.liveness.waitingCuts.recordEffects(effects[index], time.Now())
+		}
+		if len(applied.entry.ControllerCommands) > 0 {
+			m.waitingCuts.forgetUnregistered(m.state.IsRegistered)
 		}
 		if effects[index].DirectoryChanged {
 			notifyChange(&m.directoryChanged)

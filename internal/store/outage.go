@@ -54,6 +54,8 @@ func (o *controllerOutage) startGrace(now time.Time, duration time.Duration) {
 type waitingCut struct {
 	// firstAt orders the moves, and lastAt decides when the cut is forgotten.
 	firstAt, lastAt time.Time
+	// lastDateMicros is the store's date for lastAt, since a member may apply an entry long after that.
+	lastDateMicros int64
 	// isReading is set if only meter readings wait. Most require no cut.
 	isReading bool
 }
@@ -61,32 +63,31 @@ type waitingCut struct {
 // wideDepotID stands for a safety rule for the fleet or for a label.
 const wideDepotID = ""
 
-// waitingCutTable has the cuts of this term that each controller may not have delivered, by depot id.
+// waitingCutTable has the cuts that each controller may not have delivered, by depot id. A follower
+// keeps the latest of each depot, so that it knows them if it is elected during an outage.
 type waitingCutTable struct {
 	mutex       sync.Mutex
 	controllers map[state.ControllerID]map[string]waitingCut
-	// These two belong to the goroutine of runTimers.
-	prunedAt, movedAt time.Time
 }
 
-func (t *waitingCutTable) setRegistered(entries []*wire.ControllerEntry) {
+func (t *waitingCutTable) forgetUnregistered(isRegistered func(state.ControllerID) bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	previous := t.controllers
-	t.controllers = map[state.ControllerID]map[string]waitingCut{}
-	for _, entry := range entries {
-		id := state.ControllerID{Name: entry.Name, Incarnation: entry.Incarnation}
-		if t.controllers[id] = previous[id]; previous[id] == nil {
-			t.controllers[id] = map[string]waitingCut{}
-		}
+	maps.DeleteFunc(t.controllers, func(id state.ControllerID, _ map[string]waitingCut) bool { return !isRegistered(id) })
+}
+
+func (t *waitingCutTable) recordEffects(effects *state.Effects, dateMicros int64, now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.controllers == nil {
+		t.controllers = map[state.ControllerID]map[string]waitingCut{}
 	}
-}
-
-func (t *waitingCutTable) recordEffects(effects *state.Effects, now time.Time) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for id, cuts := range t.controllers {
-		update := effects.GetSessionUpdate(id)
+	for id, update := range effects.IterateControllerUpdates {
+		cuts := t.controllers[id]
+		if cuts == nil {
+			cuts = map[string]waitingCut{}
+			t.controllers[id] = cuts
+		}
 		for _, depot := range update.GetDepots() {
 			// An assignment may lower a rating, or bring the cuts of a former owner.
 			switch hasCut := depot.PutsSafetyRule() || depot.Assignment != nil; {
@@ -97,13 +98,13 @@ func (t *waitingCutTable) recordEffects(effects *state.Effects, now time.Time) {
 				if !isWaiting || cut.isReading && hasCut {
 					cut = waitingCut{firstAt: now, isReading: !hasCut}
 				}
-				cut.lastAt = now
+				cut.lastAt, cut.lastDateMicros = now, dateMicros
 				cuts[depot.DepotId] = cut
 			}
 		}
 		for _, wide := range update.GetWideUpdates() {
 			if slices.ContainsFunc(wide.PutRules, (*wire.Rule).IsSafety) {
-				cuts[wideDepotID] = waitingCut{firstAt: now, lastAt: now}
+				cuts[wideDepotID] = waitingCut{firstAt: now, lastAt: now, lastDateMicros: dateMicros}
 			}
 		}
 	}
@@ -117,6 +118,23 @@ func (t *waitingCutTable) forgetDelivered(liveNames []string, now time.Time) {
 		if slices.Contains(liveNames, id.Name) {
 			maps.DeleteFunc(cuts, func(_ string, cut waitingCut) bool { return now.Sub(cut.lastAt) >= cutRetention })
 		}
+	}
+}
+
+// inheritWaitingCuts keeps those that were saved too late for their controller's last report to this member.
+// Without a report, that leaves the last ones of the log.
+func (t *leaderTerm) inheritWaitingCuts() {
+	cuts, latestMicros := &t.machine.waitingCuts, readState(t.machine, (*state.State).GetUnixMicros)
+	cuts.mutex.Lock()
+	defer cuts.mutex.Unlock()
+	for id, byDepot := range cuts.controllers {
+		heardMicros := latestMicros
+		if reported, _ := t.presence.findNode(id.Name); !reported.contact.end.IsZero() {
+			heardMicros = t.proposer.readClock().Add(-time.Since(reported.contact.end)).UnixMicro()
+		}
+		maps.DeleteFunc(byDepot, func(_ string, cut waitingCut) bool {
+			return cut.lastDateMicros < heardMicros-cutRetention.Microseconds()
+		})
 	}
 }
 
@@ -138,13 +156,13 @@ func (t *waitingCutTable) listDepotIDs(id state.ControllerID) []string {
 
 // moveWaitingCuts gives the live controllers those depots of the awaited ones that have a waiting cut.
 func (t *leaderTerm) moveWaitingCuts() {
-	now, cuts := time.Now(), &t.liveness.waitingCuts
-	if now.Sub(cuts.prunedAt) >= cutRetention {
-		cuts.prunedAt = now
+	now, cuts := time.Now(), &t.machine.waitingCuts
+	if now.Sub(t.cutsPrunedAt) >= cutRetention {
+		t.cutsPrunedAt = now
 		cuts.forgetDelivered(t.liveness.listLiveNames(now), now)
 	}
 	awaited := t.liveness.listAwaited(now, t.liveness.baseTimeout)
-	if len(awaited) == 0 || now.Sub(cuts.movedAt) < balanceStepInterval {
+	if len(awaited) == 0 || now.Sub(t.cutsMovedAt) < balanceStepInterval {
 		return
 	}
 	movesAllDepots := migrate.UnselectiveHandOvers.AppliesTo(readState(t.machine, (*state.State).GetClusterVersion))
@@ -165,7 +183,7 @@ func (t *leaderTerm) moveWaitingCuts() {
 		command.MaxMovedChargerCount = uint32(cutStepChargerCount * len(successorNames) / len(entry.ControllerCommands))
 	}
 	if len(entry.ControllerCommands) > 0 {
-		cuts.movedAt = now
+		t.cutsMovedAt = now
 		_ = t.proposer.submitProposal(&proposal{entry: entry}, laneControl) // The next step repeats it.
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
@@ -126,5 +127,27 @@ func TestFleetWideCutEndsTheGracePeriod(t *testing.T) {
 		f.submitCap("safety", &wire.Scope{Fleet: true})
 		f.runTimersFor(reconnectTimeout, "a")
 		require.Equal(t, map[string]int{"a": 120}, f.countDepots())
+	})
+}
+
+func TestNewLeaderMovesTheDepotsWhoseCutsAnEarlierOneHasSaved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newOutageFixture(t)
+		depotIDs, config := f.listInitialDepots("b"), f.term.termConfig
+		config.controllerTimeout = DefaultControllerTimeout
+		f.machine.replaceTerm(nil)
+		f.submitCap("safety", &wire.Scope{Depot: depotIDs[0]})
+		f.runTimersFor(timerInterval)
+		time.Sleep(3 * cutRetention)
+		config.presence.recordReport(&nodePresence{peer: pki.Peer{Name: "b", Role: pki.RoleController}}, &wire.NodeReport{}, time.Now())
+		time.Sleep(10 * time.Second)
+		f.submitCap("safety", &wire.Scope{Depot: depotIDs[1]})
+		f.runTimersFor(timerInterval)
+		time.Sleep(30 * time.Second)
+
+		f.term = newLeaderTerm(2, config)
+		f.machine.replaceTerm(f.term)
+		f.runTimersFor(DefaultControllerTimeout+2*timerInterval, "a")
+		require.Equal(t, map[string]string{depotIDs[1]: "a"}, f.getMoves())
 	})
 }

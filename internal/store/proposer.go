@@ -29,6 +29,8 @@ type proposal struct {
 	handleFailure func(error)
 	// changesTotals is as for a wire.Write.
 	changesTotals bool
+	// isBelowShare is as for a wire.WriteRequest.
+	isBelowShare bool
 	// isFromController marks the proposals of laneControl that may wait. They keep their order.
 	isFromController bool
 	// writer is set for a single DepotWrite, which replaces a waiting one of the same writer.
@@ -76,6 +78,8 @@ type proposer struct {
 
 	// publishedClock is a copy of clock for the checks of each write, which would otherwise queue for mutex.
 	publishedClock atomic.Pointer[logClock]
+	// isOperatorLoad is that of a wire.WriteReplies.
+	isOperatorLoad atomic.Bool
 
 	// mutex is released by unlockAndSend wherever an entry may have been proposed.
 	mutex sync.Mutex
@@ -264,6 +268,8 @@ func (p *proposer) releaseThrottled() {
 	p.mutex.Lock()
 	defer p.unlockAndSend()
 	p.refillWindowsLocked()
+	// A large batch counts as usage only with its last fragment.
+	p.isOperatorLoad.Store(p.lanes.backlogBytes[laneBulkOperator] > 0 || p.lanes.throttle.findBlamedRank(time.Now()) < rankUtility)
 	for overdue := p.lanes.takeOverdue(time.Now()); overdue != nil; overdue = p.lanes.takeOverdue(time.Now()) {
 		overdue.handleFailure(replica.ErrOverloaded)
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"math"
@@ -21,12 +22,12 @@ import (
 // stalledLog accepts proposals and commits none by itself.
 type stalledLog struct {
 	// failoverRoomBytes is nil unless a follower lags.
-	failoverRoomBytes *int
-	term              uint64
-	entries           [][]byte
-	err               error
-	urgentCount       int
-	send              func()
+	failoverRoomBytes, burstRoomBytes *int
+	term                              uint64
+	entries                           [][]byte
+	err                               error
+	urgentCount                       int
+	send                              func()
 	// backlog is nil for near followers.
 	backlog *stream.Backlog
 }
@@ -51,6 +52,10 @@ func (l *stalledLog) MeasureRoom(delay time.Duration) int {
 		return math.MaxInt
 	}
 	return l.backlog.GetRoomBytes(delay)
+}
+
+func (l *stalledLog) MeasureBurstRoom() int {
+	return *cmp.Or(l.burstRoomBytes, new(math.MaxInt))
 }
 
 func (l *stalledLog) MeasureFailoverRoom() int {

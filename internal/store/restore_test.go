@@ -68,12 +68,16 @@ type archiveSource struct {
 	*storeclient.Client
 }
 
-func (s archiveSource) ReadLog(ctx context.Context, cursor client.LogCursor) ([]byte, error) {
-	batch, err := s.Client.ReadLog(ctx, adminCaller, &wire.LogCursor{ClusterId: cursor.ClusterID, Indexes: cursor.Indexes})
+func (s archiveSource) DownloadLog(ctx context.Context, cursor client.LogCursor, output io.Writer) error {
+	batch, err := s.ReadLog(ctx, adminCaller, &wire.LogCursor{ClusterId: cursor.ClusterID, Indexes: cursor.Indexes})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return batch.MarshalVT()
+	encoded, err := batch.MarshalVT()
+	if err == nil {
+		_, err = output.Write(encoded)
+	}
+	return err
 }
 
 func (s archiveSource) DownloadBackup(ctx context.Context, output io.Writer) error {

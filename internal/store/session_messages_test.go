@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -132,6 +133,27 @@ func TestDeferredPartsLeaveASlowLinkRoomForAConfirmation(t *testing.T) {
 		received := &wire.DepotUpdate{}
 		require.NoError(t, received.UnmarshalVT(data))
 		require.True(t, large.EqualVT(received))
+	})
+}
+
+func TestUpdatesThatFillASlowLinkLeaveHalfOfItToDeferredParts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := newSlowUplink(t)
+		large := &wire.DepotUpdate{DepotId: "north", DeletedRuleIds: strings.Split(strings.Repeat("rule ", 10_000), " ")}
+		link.sendUpdate(&wire.SessionUpdate{Depots: []*wire.DepotUpdate{large}})
+		for revision := uint64(1); link.delivery.AcknowledgedBytes < 4*large.SizeVT(); revision++ {
+			time.Sleep(100 * time.Millisecond)
+			synctest.Wait()
+			link.sendUpdate(newRuleUpdate(revision, "operator", 6000))
+			deliveredBytes := min(link.delivery.OutstandingBytes, 3200)
+			link.delivery.AcknowledgedBytes += deliveredBytes
+			link.delivery.OutstandingBytes -= deliveredBytes
+		}
+		require.True(t, slices.ContainsFunc(link.messages, func(message *wire.SessionUpdate) bool {
+			return len(message.DeferredParts) > 0 && message.DeferredParts[0].RemainingBytes == 0
+		}))
+		_, data := link.acknowledgeAll(t)
+		require.Len(t, data, large.SizeVT())
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 
 // sessionQueue belongs to a session's sender. The socket gets only what its link delivers in a fraction of a second, so the
 // rest can be overtaken: early updates go first (S21), then the updates in their order, and last the parts of deferred ones.
+// Those get half of a link that the ordered updates would fill, since their depots wait for them.
 type sessionQueue struct {
 	window stream.Window
 	// retryTimer flushes the sender once the window may have room again.
@@ -23,6 +24,8 @@ type sessionQueue struct {
 	// if the others include one that no confirmation may overtake.
 	unexamined []*wire.SessionUpdate
 	hasBarrier bool
+	// owedPartsBytes is what fragments have taken while deferred parts were waiting, and those have not had in return.
+	owedPartsBytes int
 }
 
 // weighUpdate is in the unit of maxSessionWeight.
@@ -81,6 +84,12 @@ func (s *session) takeMessage() *wire.SessionUpdate {
 // selectMessage returns nil only if roomBytes is 0.
 func (s *session) selectMessage(isOrdered bool, roomBytes int) *wire.SessionUpdate {
 	q := &s.queue
+	hasParts := s.largeUpdates.hasMessage()
+	if !hasParts {
+		q.owedPartsBytes = 0
+	}
+	// The splitter's update may have the placeholder of the next part.
+	isOrdered = isOrdered && (q.owedPartsBytes <= 0 || q.splitter.HasFragments())
 	if isOrdered && roomBytes > 0 && !q.splitter.HasFragments() {
 		merged := s.mergeWaiting()
 		if q.splitter.AddUpdate(merged, roomBytes) {
@@ -99,9 +108,15 @@ func (s *session) selectMessage(isOrdered bool, roomBytes int) *wire.SessionUpda
 	case roomBytes == 0:
 		return nil
 	case isOrdered:
-		return q.splitter.TakeFragment(roomBytes)
+		fragment := q.splitter.TakeFragment(roomBytes)
+		if hasParts && roomBytes != stream.Unlimited {
+			q.owedPartsBytes += len(fragment.Fragment)
+		}
+		return fragment
 	}
-	return s.largeUpdates.takeMessage(roomBytes)
+	parts := s.largeUpdates.takeMessage(roomBytes)
+	q.owedPartsBytes = max(q.owedPartsBytes-parts.SizeVT(), 0)
+	return parts
 }
 
 // mergeWaiting takes all waiting updates, except that a complete one, which is the first of its stream, stays by itself.

@@ -66,6 +66,7 @@ type replicatedLog interface {
 	QueueProposal(term uint64, data []byte, urgency replica.Urgency) (send func(), err error)
 	MeasureRoom(delay time.Duration) int
 	MeasureFailoverRoom() int
+	MeasureBurstRoom() int
 	LacksSpace() bool
 	ReadIndex(ctx context.Context) error
 	GetProof() replica.Proof

@@ -65,6 +65,8 @@ type leaderTerm struct {
 	totalIDs atomic.Pointer[[]string]
 	// replySenders has the write streams with queued replies. It belongs to the applier.
 	replySenders []*stream.Sender[wire.WriteReplies]
+	// These two belong to the goroutine of runTimers.
+	cutsPrunedAt, cutsMovedAt time.Time
 
 	mutex sync.Mutex
 	// sessions holds the streams that have had their complete update, by name.
@@ -95,6 +97,7 @@ func newLeaderTerm(number uint64, config termConfig) *leaderTerm {
 	term.directoryRevision.Store(readState(config.machine, (*state.State).GetRevision))
 	term.liveness.setRegistered(readState(config.machine, (*state.State).ListControllers), time.Now())
 	term.liveness.inheritReports(config.presence, time.Now())
+	term.inheritWaitingCuts()
 	term.proposer.raiseClusterVersion(readState(config.machine, (*state.State).GetClusterVersion))
 	for _, zone := range readState(config.machine, (*state.State).ListTimeZones) {
 		if err := term.proposer.addTimeZone(zone); err != nil {

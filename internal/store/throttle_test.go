@@ -241,3 +241,13 @@ func TestSingleWritesRegainTheirRateAfterABriefLag(t *testing.T) {
 	measureAdmittedPercent(lagReportDuration)
 	require.Less(t, measureAdmittedPercent(200*time.Millisecond), 20, "a lag that returns lowers the rate")
 }
+
+func TestWritesBelowTheirShareOvertakeTheirLane(t *testing.T) {
+	var lanes laneSet
+	proposals := []*proposal{{fragmentCount: 1}, {}, {isBelowShare: true}, {}, {isBelowShare: true}}
+	for index, submitted := range proposals {
+		submitted.lane, submitted.sizeBytes = laneOperator, index
+		lanes.enqueueProposal(submitted)
+	}
+	require.Equal(t, []*proposal{proposals[0], proposals[2], proposals[4], proposals[1], proposals[3]}, lanes.queues[laneOperator])
+}

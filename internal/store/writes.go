@@ -59,14 +59,14 @@ func (s *server) Write(transport rpc.Store_WriteServer) error {
 
 func (w *writeStream) takeReplies() *wire.WriteReplies {
 	if replies := w.replies.takeItems(); len(replies) > 0 {
-		return &wire.WriteReplies{Replies: replies}
+		return &wire.WriteReplies{Replies: replies, IsOperatorLoad: w.term.proposer.isOperatorLoad.Load()}
 	}
 	return nil
 }
 
 func (w *writeStream) handleBatch(batch *wire.WriteRequests) {
 	defer w.sender.Flush()
-	var lanes [laneCount][]*wire.ClientWrite
+	var lanes, overtakingLanes [laneCount][]*wire.ClientWrite
 	totalIDs := *w.term.totalIDs.Load()
 	for _, request := range batch.Requests {
 		write, refusal := w.server.prepareWrite(request.Write, w.term.proposer.addTimeZone)
@@ -77,15 +77,22 @@ func (w *writeStream) handleBatch(batch *wire.WriteRequests) {
 		}
 		write.ClientId, write.Sequence, write.OldestPendingSequence = batch.ClientId, request.Sequence, batch.OldestPendingSequence
 		lane := getWriteLane(write.Write, write.Write.ChangesTotals(totalIDs))
-		lanes[lane] = append(lanes[lane], write)
+		if request.IsBelowShare && lane.isRoutine() && !lane.isBulk() {
+			overtakingLanes[lane] = append(overtakingLanes[lane], write)
+		} else {
+			lanes[lane] = append(lanes[lane], write)
+		}
 	}
 	for lane := range laneCount {
 		writesPerEntry := maxWritesPerEntry
 		if lane.isBulk() || lane == laneOperatorBatch {
 			writesPerEntry = 1
 		}
+		for writes := range slices.Chunk(overtakingLanes[lane], writesPerEntry) {
+			w.submitWrites(&proposal{isBelowShare: true}, writes, lane)
+		}
 		for writes := range slices.Chunk(lanes[lane], writesPerEntry) {
-			w.submitWrites(writes, lane, lane.isBulk() && writes[0].Write.ChangesTotals(totalIDs))
+			w.submitWrites(&proposal{changesTotals: lane.isBulk() && writes[0].Write.ChangesTotals(totalIDs)}, writes, lane)
 		}
 	}
 }
@@ -122,18 +129,16 @@ func (m *machine) runCheck(check state.OperationCheck) *wire.Refusal {
 	return check(m.state)
 }
 
-func (w *writeStream) submitWrites(writes []*wire.ClientWrite, lane lane, changesTotals bool) {
+// submitWrites completes submitted.
+func (w *writeStream) submitWrites(submitted *proposal, writes []*wire.ClientWrite, lane lane) {
 	// What is left of full disks is for safety writes and the controllers.
 	if lane.isRoutine() && w.term.proposer.log.LacksSpace() {
 		w.handleFailure(writes, lane, replica.ErrOverloaded)
 		return
 	}
-	submitted := &proposal{
-		entry:         &wire.Entry{Writes: writes},
-		handleEffects: func(effects *state.Effects) { w.replyWithResults(writes, effects.Results, lane) },
-		handleFailure: func(err error) { w.handleFailure(writes, lane, err) },
-		changesTotals: changesTotals,
-	}
+	submitted.entry = &wire.Entry{Writes: writes}
+	submitted.handleEffects = func(effects *state.Effects) { w.replyWithResults(writes, effects.Results, lane) }
+	submitted.handleFailure = func(err error) { w.handleFailure(writes, lane, err) }
 	if err := w.term.proposer.submitProposal(submitted, lane); err != nil {
 		w.handleFailure(writes, lane, err)
 	}

@@ -1,6 +1,7 @@
 package charger
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -15,6 +16,12 @@ const (
 	connectionProbeTimeout = SilenceTimeout - HeartbeatPeriod
 	// standbyProbePeriod is below the 30 s for which NATs keep a UDP mapping.
 	standbyProbePeriod = 25 * time.Second
+	// No owner can go around a session that is the only path, so the charger itself must notice in time if that fails too.
+	// It probes the session every soleProbePeriod, from soleProbeDelay after the loss of the connection, when the other chargers
+	// of that gateway have their grants, until soleProbeDuration, by when it has normally replaced the connection.
+	soleProbePeriod   = 300 * time.Millisecond
+	soleProbeDelay    = time.Second
+	soleProbeDuration = 15 * time.Second
 	// TicketRefreshPeriod is the age at which a charger asks for a new ticket.
 	TicketRefreshPeriod = 6 * time.Hour
 	// refusalRetryDelay replaces it if the connection outlasts a refusal of the session, as when a key is reinstated.
@@ -75,6 +82,10 @@ type Paths struct {
 	ticketRefreshAt int64
 	roundTripMicros int64
 	search          search
+	// soleProbesAt is when the frequent probes of the session start, or 0 while nothing shows that the connection is lost.
+	soleProbesAt int64
+	// hasLostConnection is set from HandleDisconnect until Advance.
+	hasLostConnection bool
 }
 
 type pathState struct {
@@ -108,7 +119,7 @@ func NewPaths(gatewayCount, firstIndex int) *Paths {
 // HandleConnect is called after a Hello with requests_standby on a new connection.
 func (p *Paths) HandleConnect(now int64, gatewayIndex int) {
 	p.paths[PathConnection] = pathState{isOpen: true, gatewayIndex: gatewayIndex, heardAt: now}
-	p.replyPath, p.isWelcomed = PathConnection, false
+	p.replyPath, p.isWelcomed, p.soleProbesAt = PathConnection, false, 0
 }
 
 // HandleResume is called before HandleFrame if a frame arrives on a connection that was given up as silent and has not been
@@ -122,7 +133,7 @@ func (p *Paths) HandleResume(now int64, gatewayIndex int) {
 // failed with it, so it is probed.
 func (p *Paths) HandleDisconnect() {
 	p.paths[PathConnection].isOpen = false
-	p.paths[PathStandby].isProbeDue = true
+	p.paths[PathStandby].isProbeDue, p.hasLostConnection = true, true
 }
 
 // HandleAccept is called when the latest request is accepted, and is followed by
@@ -145,12 +156,18 @@ func (c *Charger) RequestStatus(now int64) Actions {
 func (p *Paths) HandleFrame(now int64, path Path, frame *chargerpb.Downlink) {
 	state := &p.paths[path]
 	state.heardAt, state.probedAt, state.isOverdue = now, 0, false
+	if path == PathConnection && state.isOpen {
+		p.soleProbesAt = 0
+	}
 	switch {
 	case frame.Grant != nil || frame.Fence != nil:
 		p.replyPath = path
 	case frame.Heartbeat.GetRequestsProbes():
 		// The session is probed in any case, as the answer that its gateway waits for.
 		p.paths[PathConnection].isProbeDue, p.paths[PathStandby].isProbeDue = path == PathStandby, true
+		if path == PathStandby {
+			p.soleProbesAt = cmp.Or(p.soleProbesAt, now)
+		}
 	case frame.Welcome != nil && path == PathConnection:
 		p.domains[state.gatewayIndex] = frame.Welcome.FailureDomain
 		p.isWelcomed, p.hasTicket, p.ticketRefreshAt = true, true, now+TicketRefreshPeriod.Microseconds()
@@ -205,6 +222,10 @@ func (p *Paths) CanDeferConnection() bool {
 // Advance returns what is due at now.
 func (p *Paths) Advance(now int64) PathActions {
 	actions := PathActions{Deadline: NoDeadline}
+	if p.hasLostConnection && !p.paths[PathConnection].isOpen {
+		p.soleProbesAt = cmp.Or(p.soleProbesAt, now+soleProbeDelay.Microseconds())
+	}
+	p.hasLostConnection = false
 	p.checkStandby(now, &actions)
 	p.checkConnection(now, &actions)
 	p.searchStandby(now, &actions)
@@ -248,13 +269,23 @@ func (p *Paths) checkConnection(now int64, actions *PathActions) {
 }
 
 func (p *Paths) checkStandby(now int64, actions *PathActions) {
-	if p.HasStandby() {
-		p.paths[PathStandby].isOverdue = p.probePath(now, PathStandby, standbyProbePeriod.Microseconds(), p.getAnswerTimeoutMicros(), actions)
+	if !p.HasStandby() {
+		return
 	}
+	state, periodMicros := &p.paths[PathStandby], standbyProbePeriod.Microseconds()
+	if p.soleProbesAt != 0 && state.heardAt < p.soleProbesAt+soleProbeDuration.Microseconds() {
+		periodMicros = max(soleProbePeriod.Microseconds(), p.soleProbesAt-state.heardAt)
+	}
+	state.isOverdue = p.probePath(now, PathStandby, periodMicros, p.getAnswerTimeoutMicros(), actions)
+}
+
+// hasConnection is false too while the owner has reported the connection as lost, and it has not answered since.
+func (p *Paths) hasConnection() bool {
+	return p.paths[PathConnection].isOpen && p.soleProbesAt == 0
 }
 
 func (p *Paths) getAnswerTimeoutMicros() int64 {
-	if p.paths[PathConnection].isOpen {
+	if p.hasConnection() {
 		return max(3*p.roundTripMicros, routineAnswerTimeout.Microseconds())
 	}
 	return max(3*p.roundTripMicros, urgentAnswerTimeout.Microseconds())
@@ -287,7 +318,12 @@ func (p *Paths) findCandidate() (gatewayIndex int, exists bool) {
 	if p.HasStandby() {
 		bestSeparation = p.getSeparation(p.GetStandbyGatewayIndex())
 	}
-	for offset := 1; offset <= len(p.domains) && bestSeparation < otherDomain; offset++ {
+	offsetCount := len(p.domains)
+	// Without any path, the connection's gateway, which may have recovered, is worth more than the one that has just not answered.
+	if p.paths[PathStandby].isOverdue && !p.hasConnection() {
+		bestSeparation, offsetCount = sameGateway-1, offsetCount-1
+	}
+	for offset := 1; offset <= offsetCount && bestSeparation < otherDomain; offset++ {
 		index := (p.search.gatewayIndex + offset) % len(p.domains)
 		if separation := p.getSeparation(index); separation > bestSeparation {
 			gatewayIndex, exists, bestSeparation = index, true, separation
@@ -298,7 +334,7 @@ func (p *Paths) findCandidate() (gatewayIndex int, exists bool) {
 
 func (p *Paths) searchStandby(now int64, actions *PathActions) {
 	// Without a connection, any session that works is worth more than a better one.
-	isServing := p.HasStandby() && !p.paths[PathConnection].isOpen
+	isServing := p.HasStandby() && !p.hasConnection()
 	gatewayIndex, exists := p.findCandidate()
 	if !exists || !p.hasTicket || isServing {
 		// A session that was just accepted and never answers must not restart the backoff.

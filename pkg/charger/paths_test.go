@@ -188,16 +188,38 @@ func TestChargerLeavesTwoFrozenGatewaysWithinASecond(t *testing.T) {
 	knownbug.ExpectFailure(t, "two-gateways-fail", "got the actions []", failure)
 }
 
-// The first gateway has closed the connection and is healthy again, so the second one is the only failure (P7).
-func TestChargerLeavesAFrozenGatewayWhileItDefersItsConnection(t *testing.T) {
-	h := newPathsHarness(7, 8, 9)
+// The first gateway has lost the connection and is healthy again, so the second one is the only failure (P7).
+func TestChargerLeavesAFrozenGatewayThatIsItsOnlyPath(t *testing.T) {
+	for name, loseConnection := range map[string]func(*pathsHarness){
+		"closed": func(h *pathsHarness) { h.HandleDisconnect() },
+		"silent": func(h *pathsHarness) {
+			h.isSilent[0] = true
+			h.HandleFrame(h.now, charger.PathStandby, &chargerpb.Downlink{Heartbeat: &chargerpb.Heartbeat{RequestsProbes: true}})
+		},
+	} {
+		for expectedIndex, domains := range map[int][]uint64{0: {7, 8}, 2: {7, 8, 9}} {
+			h := newPathsHarness(domains...)
+			h.advanceTime(time.Second)
+			loseConnection(h)
+			h.advanceTime(time.Second + time.Millisecond)
+			h.isSilent[0], h.isSilent[1] = false, true
+			h.advanceTime(501 * time.Millisecond)
+			require.True(t, h.HasStandby(), name)
+			require.Equal(t, expectedIndex, h.GetStandbyGatewayIndex(), name)
+		}
+	}
+}
+
+func TestFrequentProbesStartAfterASecondAndEndWithTheirCause(t *testing.T) {
+	h := newPathsHarness(7, 8)
 	h.advanceTime(time.Second)
 	h.HandleDisconnect()
-	h.advanceTime(time.Second)
-	h.isSilent[h.GetStandbyGatewayIndex()] = true
-	var failure error
-	if actions := h.advanceTime(time.Second); len(actions) == 0 && h.CanDeferConnection() {
-		failure = fmt.Errorf("expected a new path, got the actions %v", actions)
-	}
-	knownbug.ExpectFailure(t, "second-gateway-fails-after-a-repair", "got the actions []", failure)
+	require.Len(t, h.advanceTime(time.Second), 1)
+	require.Len(t, h.advanceTime(16*time.Second), 51)
+	require.Empty(t, h.advanceTime(20*time.Second))
+
+	h.HandleConnect(h.now, 0)
+	h.HandleFrame(h.now, charger.PathStandby, &chargerpb.Downlink{Heartbeat: &chargerpb.Heartbeat{RequestsProbes: true}})
+	h.HandleFrame(h.now, charger.PathConnection, &chargerpb.Downlink{Welcome: &chargerpb.Welcome{FailureDomain: 7}})
+	require.Equal(t, []string{"probe 0", "probe 1"}, h.advanceTime(10*time.Second))
 }

@@ -39,6 +39,15 @@ type LogCursor struct {
 
 // ReadLog returns the committed entries after cursor, as an encoded LogBatch of docs/data-formats.md.
 func (c *Client) ReadLog(ctx context.Context, cursor LogCursor) ([]byte, error) {
+	var encoded bytes.Buffer
+	if err := c.DownloadLog(ctx, cursor, &encoded); err != nil {
+		return nil, err
+	}
+	return encoded.Bytes(), nil
+}
+
+// DownloadLog writes the result of ReadLog as it arrives. HTTPClient.Timeout applies to each pause.
+func (c *Client) DownloadLog(ctx context.Context, cursor LogCursor, output io.Writer) error {
 	query := url.Values{}
 	if cursor.ClusterID != "" && len(cursor.Indexes) > 0 {
 		indexes := make([]string, len(cursor.Indexes))
@@ -47,15 +56,13 @@ func (c *Client) ReadLog(ctx context.Context, cursor LogCursor) ([]byte, error) 
 		}
 		query = url.Values{"cluster_id": {cursor.ClusterID}, "indexes": {strings.Join(indexes, ",")}}
 	}
-	response, err := c.send(ctx, newGetRequest("/v1/cluster/log", query))
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if contentType := response.Header.Get("Content-Type"); contentType != LogContentType {
-		return nil, fmt.Errorf("the response has the Content-Type %q, expected %s", contentType, LogContentType)
-	}
-	return io.ReadAll(response.Body)
+	return c.downloadFile(ctx, newGetRequest("/v1/cluster/log", query), output, func(output io.Writer, response *http.Response) error {
+		if contentType := response.Header.Get("Content-Type"); contentType != LogContentType {
+			return fmt.Errorf("the response has the Content-Type %q, expected %s", contentType, LogContentType)
+		}
+		_, err := io.Copy(output, response.Body)
+		return err
+	})
 }
 
 // downloadFile leaves it to copyBody to detect a proxy's page with status 200.

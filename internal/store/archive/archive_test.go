@@ -13,12 +13,14 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
@@ -31,6 +33,7 @@ type fakeSource struct {
 	droppedIndex, lastIndex uint64
 	failsReads, failsBases  bool
 	lacksRecords            bool
+	byteInterval            time.Duration
 	// duringDownload runs between the snapshot and its transfer.
 	duringDownload func()
 }
@@ -41,7 +44,18 @@ func (s *fakeSource) update(change func()) {
 	change()
 }
 
-func (s *fakeSource) ReadLog(_ context.Context, cursor client.LogCursor) ([]byte, error) {
+func (s *fakeSource) DownloadLog(ctx context.Context, cursor client.LogCursor, output io.Writer) error {
+	encoded, err := s.encodeLog(cursor)
+	for _, next := range encoded {
+		if s.byteInterval > 0 && wait.Sleep(ctx, s.byteInterval) != nil {
+			return ctx.Err()
+		}
+		_, err = output.Write([]byte{next})
+	}
+	return err
+}
+
+func (s *fakeSource) encodeLog(cursor client.LogCursor) ([]byte, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.failsReads {
@@ -342,4 +356,16 @@ func TestLagCountsFromTheLastBatchThatHadAllRecords(t *testing.T) {
 		elapsed := time.Since(recoveredAt)
 		return f.readMetric("lag_seconds") < elapsed.Seconds()
 	}, "a complete batch")
+}
+
+func TestOnlyAPauseEndsASlowRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := &fakeSource{clusterID: "first", originUnixMicros: 1, byteInterval: readTimeout - time.Second}
+		a := &archiver{Config: Config{Source: source}}
+		_, _, err := a.readBatch(t.Context())
+		require.NoError(t, err)
+		source.byteInterval = readTimeout + time.Second
+		_, _, err = a.readBatch(t.Context())
+		require.EqualError(t, err, "nothing has arrived for 6s")
+	})
 }

@@ -29,12 +29,12 @@ const (
 	defaultPollInterval = 100 * time.Millisecond
 )
 
-// readTimeout is above the 4.5 s for which an api node waits for a store leader.
+// readTimeout bounds each pause of a response, since a slow link needs any time for all of it. It is above the 4.5 s for which an api node waits for a store leader.
 const readTimeout = 6 * time.Second
 
 // Source is the part of client.Client that an archiver uses.
 type Source interface {
-	ReadLog(context.Context, client.LogCursor) ([]byte, error)
+	DownloadLog(context.Context, client.LogCursor, io.Writer) error
 	DownloadBackup(context.Context, io.Writer) error
 }
 
@@ -184,12 +184,14 @@ func (a *archiver) copyBatch(ctx context.Context) (hasMore bool, err error) {
 }
 
 func (a *archiver) readBatch(ctx context.Context) (encoded []byte, batch *wire.LogBatch, err error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	if encoded, err = a.Source.ReadLog(ctx, a.cursor); err != nil {
-		return nil, nil, err
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	response := &watchedBuffer{watchdog: time.AfterFunc(readTimeout, func() { cancel(fmt.Errorf("nothing has arrived for %v", readTimeout)) })}
+	defer response.watchdog.Stop()
+	if err := a.Source.DownloadLog(ctx, a.cursor, response); err != nil {
+		return nil, nil, cmp.Or(context.Cause(ctx), err)
 	}
-	batch = &wire.LogBatch{}
+	encoded, batch = response.data, &wire.LogBatch{}
 	if err := batch.UnmarshalVT(encoded); err != nil {
 		return nil, nil, fmt.Errorf("decode the log: %w", err)
 	}
@@ -197,6 +199,18 @@ func (a *archiver) readBatch(ctx context.Context) (encoded []byte, batch *wire.L
 		return nil, nil, errors.New("the cluster has saved nothing yet, or has not reached version 5")
 	}
 	return encoded, batch, nil
+}
+
+// watchedBuffer restarts its watchdog with each write.
+type watchedBuffer struct {
+	data     []byte
+	watchdog *time.Timer
+}
+
+func (b *watchedBuffer) Write(data []byte) (int, error) {
+	b.watchdog.Reset(readTimeout)
+	b.data = append(b.data, data...)
+	return len(data), nil
 }
 
 // reportProblem takes nil after a successful read.

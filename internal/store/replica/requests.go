@@ -166,3 +166,10 @@ func (r *Replica) MeasureFailoverRoom() int {
 	defer r.mutex.Unlock()
 	return r.core.GetFailoverRoom()
 }
+
+// MeasureBurstRoom is MeasureFailoverRoom for large writes, and also limits them before any follower lags.
+func (r *Replica) MeasureBurstRoom() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.core.GetBurstRoom()
+}

@@ -126,6 +126,12 @@ func (c *Client) StartWrite(write *wire.Write, handleResult func(*wire.WriteResu
 	return pending.cancel, nil
 }
 
+// IsOperatorLoad reports whether the store has lately blamed its load on operators, in its replies to utilities.
+func (c *Client) IsOperatorLoad() bool {
+	reportedAt := c.lanes[wire.WriteLane{Priority: wire.Priority_PRIORITY_UTILITY}].operatorLoadAt.Load()
+	return reportedAt != nil && time.Since(*reportedAt) < operatorLoadDuration
+}
+
 // FlushWrites sends the writes that have been started. It does not wait for the store.
 func (c *Client) FlushWrites() {
 	for _, lane := range c.lanes {

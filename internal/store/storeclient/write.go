@@ -4,9 +4,11 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/batching"
+	"github.com/veltra-depots/ampgrant/internal/common/fair"
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/stream"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -25,6 +27,10 @@ const (
 	minShedCount    = 256
 	maxBatchDelay   = 250 * time.Millisecond
 	maxPendingBytes = 2 * wire.MaxWriteBytes
+	// minCrowdedCount is the least to which an overloaded api node limits its writes in flight.
+	minCrowdedCount = 32
+	// operatorLoadDuration covers the writes that have waited for a load which has ended.
+	operatorLoadDuration = time.Second
 	// maxBatchBytes ends a batch. A larger write is sent by itself.
 	maxBatchBytes = 64 << 10
 	// Beyond this many unanswered batches of a lane, each must have one more write than
@@ -64,12 +70,16 @@ type writeLane struct {
 	shedsFloods     bool
 	flushTrigger    *batching.Trigger
 	queueDurations  node.StageHistogram
+	// operatorLoadAt is when the latest replies with IsOperatorLoad arrived, or nil.
+	operatorLoadAt atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	// sender is nil while the lane has no stream.
 	sender       *stream.Sender[wire.WriteRequests]
 	pending      map[uint64]*pendingWrite // by sequence
 	pendingBytes int
+	// tokenShares lets a full lane admit the tokens that have not filled it. orderedShares lacks the writes with IsBelowShare.
+	tokenShares, orderedShares fair.Shares
 	// Sequence numbers below oldestPending are finished, and those from
 	// nextUnsent on have not been sent on the current stream.
 	oldestPending, nextUnsent, nextSequence uint64
@@ -194,17 +204,23 @@ func (l *writeLane) expireWrites() {
 func (l *writeLane) enqueueWrite(pending *pendingWrite) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(l.pending) >= l.maxPendingCount || l.pendingBytes+pending.sizeBytes > maxPendingBytes {
+	tokenID := pending.request.Write.GetTokenId()
+	isBelowShare := len(l.pending) >= minCrowdedCount && l.tokenShares.IsBelowShare(tokenID)
+	if len(l.pending) >= l.maxPendingCount && !isBelowShare || l.pendingBytes+pending.sizeBytes > maxPendingBytes {
 		return false
 	}
 	pending.enqueuedAt = time.Now()
-	if l.shedsFloods && len(l.pending) >= minShedCount && pending.enqueuedAt.Sub(l.pending[l.oldestPending].enqueuedAt) > maxBatchDelay {
+	if l.shedsFloods && len(l.pending) >= minShedCount && pending.enqueuedAt.Sub(l.pending[l.oldestPending].enqueuedAt) > maxBatchDelay && !isBelowShare {
 		return false
 	}
 	pending.request.Sequence = l.nextSequence
 	l.nextSequence++
 	l.pending[pending.request.Sequence] = pending
 	l.pendingBytes += pending.sizeBytes
+	l.tokenShares.AddTask(tokenID)
+	if pending.request.IsBelowShare = isBelowShare && !l.orderedShares.HasTask(tokenID); !pending.request.IsBelowShare {
+		l.orderedShares.AddTask(tokenID)
+	}
 	if !l.hasExpiryTimer {
 		l.hasExpiryTimer = true
 		time.AfterFunc(requestTimeout, l.expireWrites)
@@ -243,6 +259,10 @@ func (l *writeLane) failWriteLocked(pending *pendingWrite, notSavedError error) 
 func (l *writeLane) finishWriteLocked(pending *pendingWrite) {
 	delete(l.pending, pending.request.Sequence)
 	l.pendingBytes -= pending.sizeBytes
+	l.tokenShares.RemoveTask(pending.request.Write.GetTokenId())
+	if !pending.request.IsBelowShare {
+		l.orderedShares.RemoveTask(pending.request.Write.GetTokenId())
+	}
 	for l.oldestPending < l.nextSequence && l.pending[l.oldestPending] == nil {
 		l.oldestPending++
 	}
@@ -280,6 +300,9 @@ func (l *writeLane) runStream(ctx context.Context, store rpc.StoreClient) error 
 		batch, err := transport.Recv()
 		if err != nil {
 			return err
+		}
+		if batch.IsOperatorLoad {
+			l.operatorLoadAt.Store(new(time.Now()))
 		}
 		l.finishWrites(func() { l.applyRepliesLocked(batch.Replies) })
 	}

@@ -1,6 +1,7 @@
 package storeclient
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -55,4 +56,28 @@ func TestASmallBatchIsHeldLongerForEachUnansweredOne(t *testing.T) {
 		time.Sleep(holdPerBatch)
 		assert.Len(t, lane.takeBatch(nil).GetRequests(), 1)
 	})
+}
+
+func TestFullLaneAdmitsAnotherToken(t *testing.T) {
+	lane := newWriteLane(nil, maxPendingRoutineWrites, routineSmallBatchCount)
+	lane.hasExpiryTimer = true
+	enqueueWrite := func(tokenID string) bool {
+		return lane.enqueueWrite(&pendingWrite{request: wire.WriteRequest{Write: &wire.Write{TokenId: tokenID}}})
+	}
+	for range maxPendingRoutineWrites {
+		require.True(t, enqueueWrite("flood"))
+	}
+	require.False(t, enqueueWrite("flood"))
+	require.True(t, enqueueWrite("other"))
+	require.True(t, lane.pending[maxPendingRoutineWrites].request.IsBelowShare)
+}
+
+func TestNoWriteOvertakesAnEarlierOneOfItsToken(t *testing.T) {
+	lane := newWriteLane(nil, maxPendingRoutineWrites, routineSmallBatchCount)
+	lane.hasExpiryTimer = true
+	for _, tokenID := range slices.Concat([]string{"other"}, slices.Repeat([]string{"flood"}, 100), []string{"other"}) {
+		pending := &pendingWrite{request: wire.WriteRequest{Write: &wire.Write{TokenId: tokenID}}}
+		require.True(t, lane.enqueueWrite(pending))
+		require.False(t, pending.request.IsBelowShare)
+	}
 }

@@ -17,6 +17,9 @@ import (
 // defaultMaxUnappliedFollowerBytes applies to a follower that need not become the leader. Its lag costs only the memory of those entries.
 const defaultMaxUnappliedFollowerBytes = 1 << 30
 
+// burstMarginBytes lets the room for a burst grow from an idle log.
+const burstMarginBytes = 64 << 10
+
 // These count election timeouts.
 const (
 	// A state machine lags further in a snapshot or a collection than a log does, and gains faster once the leader has failed.
@@ -44,6 +47,8 @@ type failoverLimit struct {
 	// neededTime is when the active limit last had a lag or lacked credit.
 	neededTime  time.Duration
 	creditBytes float64
+	// takenBytes is about what the follower has taken in the last election timeout.
+	takenBytes float64
 }
 
 // GetFailoverRoom returns how many bytes a leader may propose without letting a follower that a failover
@@ -56,6 +61,16 @@ func (n *Node) GetFailoverRoom() int {
 		}
 	}
 	return roomBytes
+}
+
+// GetBurstRoom is GetFailoverRoom for large writes, which would be in the log before any lag shows. The follower that a failover
+// needs may lack only what it has taken in the last election timeout, and a margin. Uncommitted entries are not subtracted.
+func (n *Node) GetBurstRoom() int {
+	limit := &n.proposals.failoverLimits[0]
+	if limit.position.name == "" || n.now-limit.progressTime >= limitStallTimeouts*n.config.ElectionTimeout {
+		return math.MaxInt
+	}
+	return int(limit.takenBytes) + burstMarginBytes - (n.applier.appliedBytes - n.lags.estimateBytes(limit.position.index))
 }
 
 func (n *Node) isLimitingMember(name string) bool {
@@ -132,5 +147,7 @@ func (n *Node) updateFailoverLimit(limit *failoverLimit, position logPosition, i
 	}
 	// Unused credit decays, so that no burst follows a pause. So does debt, which other proposals than routine ones can cause.
 	limit.creditBytes *= 1 - float64(n.config.HeartbeatInterval)/float64(2*timeout)
-	limit.creditBytes += creditRatio * float64(max(n.lags.estimateBytes(position.index)-n.lags.estimateBytes(previous.index), 0))
+	advancedBytes := float64(max(n.lags.estimateBytes(position.index)-n.lags.estimateBytes(previous.index), 0))
+	limit.creditBytes += creditRatio * advancedBytes
+	limit.takenBytes = limit.takenBytes*(1-float64(n.config.HeartbeatInterval)/float64(timeout)) + advancedBytes
 }

@@ -131,6 +131,33 @@ func TestLimitEndsWithItsCause(t *testing.T) {
 	}
 }
 
+func TestBurstIsAdmittedAtTheRateOfTheFollowerThatAFailoverNeeds(t *testing.T) {
+	const fragmentBytes, linkBytesPerSecond = 16 << 10, 512 << 10
+	for name, test := range map[string]struct {
+		slowDown           func(*machine)
+		minBytes, maxBytes int
+	}{
+		"a slow link": {func(m *machine) { m.linkBytesPerSecond = linkBytesPerSecond }, 2 * linkBytesPerSecond, 4 * linkBytesPerSecond},
+		"a hung disk": {func(m *machine) { m.maxWriteLatency = time.Hour }, 4 << 20, math.MaxInt},
+		"no fault":    {func(*machine) {}, 8 << 20, math.MaxInt},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newLoadScenario(t, 3)
+			s.proposalPadding = strings.Repeat(".", fragmentBytes)
+			test.slowDown(s.followers[0])
+			admittedBytes := 0
+			for deadline := s.now + 3*time.Second; s.now < deadline; s.runFor(stepInterval) {
+				if s.leader.process.GetBurstRoom() > 0 {
+					admittedBytes += fragmentBytes
+					s.propose(s.leader)
+				}
+			}
+			assert.GreaterOrEqual(t, admittedBytes, test.minBytes)
+			assert.LessOrEqual(t, admittedBytes, test.maxBytes)
+		})
+	}
+}
+
 func TestLagHistoryKeepsItsOldestSample(t *testing.T) {
 	var history lagHistory
 	for index := range 10 * maxLagSampleCount {
