@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/batching"
+	"github.com/veltra-depots/ampgrant/internal/common/wait"
 )
 
 const (
@@ -15,6 +16,8 @@ const (
 	// probeInterval applies from outageFailureCount consecutive failures on.
 	probeInterval      = 50 * time.Millisecond
 	outageFailureCount = 16
+	// minUrgentDialInterval allows a failing CSMS three early dials for an Authorize, before the gateway gives that up.
+	minUrgentDialInterval = 8 * time.Second
 )
 
 // dialPacer spaces the repeated dials of all chargers. A CSMS that fails ends their connections at once, and
@@ -52,5 +55,26 @@ func (p *dialPacer) recordDial(err error) {
 		p.failureCount.Store(0)
 	} else {
 		p.failureCount.Add(1)
+	}
+}
+
+// urgentDialLimiter spaces the dials of one charger that skip its backoff.
+type urgentDialLimiter struct {
+	allowedAt time.Time
+}
+
+// waitForBackoff waits for delay, or reports that urgentSignal has ended that early. It returns false if ctx ends.
+func (l *urgentDialLimiter) waitForBackoff(ctx context.Context, delay time.Duration, urgentSignal <-chan struct{}) (isUrgent bool) {
+	ctx, cancel := context.WithTimeout(ctx, delay)
+	defer cancel()
+	if wait.Sleep(ctx, time.Until(l.allowedAt)) != nil {
+		return false
+	}
+	select {
+	case <-urgentSignal:
+		l.allowedAt = time.Now().Add(minUrgentDialInterval)
+		return true
+	case <-ctx.Done():
+		return false
 	}
 }

@@ -63,3 +63,26 @@ func TestRedialsProbeAFailedCSMSAndSpeedUpWhenItAnswers(t *testing.T) {
 		})
 	}
 }
+
+func TestUrgentSignalEndsABackoffAtMostOnceInAnInterval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var limiter urgentDialLimiter
+		urgentSignal := make(chan struct{}, 1)
+		for index, test := range []struct {
+			hasQuestion, isUrgent bool
+			delay, expected       time.Duration
+		}{
+			{false, false, 30 * time.Second, 30 * time.Second},
+			{true, true, 30 * time.Second, 0},
+			{true, true, 30 * time.Second, minUrgentDialInterval},
+			{true, false, time.Second, time.Second},
+		} {
+			if test.hasQuestion {
+				urgentSignal <- struct{}{}
+			}
+			startedAt := time.Now()
+			require.Equal(t, test.isUrgent, limiter.waitForBackoff(t.Context(), test.delay, urgentSignal), index)
+			require.Equal(t, test.expected, time.Since(startedAt), index)
+		}
+	})
+}

@@ -37,6 +37,8 @@ type relay struct {
 	finish context.CancelFunc
 	// dialSignal has an element after a step that needs a connection, and urgentSignal if the charger waits for it.
 	dialSignal, urgentSignal chan struct{}
+	// urgentDials belongs to keepConnected.
+	urgentDials urgentDialLimiter
 
 	// mutex is that of connection, if there is one. It guards the fields below.
 	mutex *sync.Mutex
@@ -206,7 +208,8 @@ func (r *relay) keepConnected(socket *upstreamSocket) {
 // waitForRedial returns false once the relay has finished.
 func (r *relay) waitForRedial(delay time.Duration) bool {
 	pacer := r.server.config.Upstream.pacer
-	return wait.Sleep(r.ctx, delay) == nil && pacer.waitForTurn(r.ctx, r.server.node.Batching, r.urgentSignal) && r.connection.waitForCharger(r.ctx)
+	isUrgent := r.urgentDials.waitForBackoff(r.ctx, delay, r.urgentSignal)
+	return (isUrgent || pacer.waitForTurn(r.ctx, r.server.node.Batching, r.urgentSignal)) && r.connection.waitForCharger(r.ctx)
 }
 
 // dial returns nil after a failure, and once the relay has finished.
