@@ -21,5 +21,13 @@
   A mean was also compared without the other connector's held one and discarded, so an overdraw was noticed an interval late (`fixes27-discarded-mean-delays-overdraw`); see `TestMeanThatExceedsTheLimitWithAHeldOneOutlastsTheReplacementOfThatOne`.
 - **Found by the fifth,** with its correction: if a transaction ended while the status stayed `Charging`, every later mean was discarded, which hid 18 of 88 overdraws (`fixes28-ended-transaction-hides-overdraw`).
   Only a running transaction now marks the next mean. None of the 88 is then noticed more than one sample later than by cd1c64c. No other model has tested that correction.
-- **Open:** `fixes28-unreplaced-mean-passes-for-overdraw`. After a reconnect, or if a trigger is answered for only some connectors, a mean still counts; no fix was tried. Of 72 conforming stations, 4 on OCPP 1.6 and 2 on 2.0.1 were declared faulty, against 47 each by cd1c64c.
-- **What remains:** Without periodic or triggered ones it still counts (`TestMeanFromBeforeACutShowsNoOverdrawWithoutPeriodicOrTriggeredSamples`). Other models send a present value under that context, and it is then the only check of a cut.
+- **Also found by the fifth:** a mean that no triggered sample replaced still counted, in the three forms of `fixes28-unreplaced-mean-passes-for-overdraw`.
+
+| Form | Fix | Test |
+|---|---|---|
+| A departure, then a reconnect | The first mean of a connection may include an ended transaction too. | `TestFirstMeanOfAConnectionIsDiscardedAtAVacantConnector` |
+| The mean of an ended transaction was added to the other connector's triggered sample | It is discarded even within the limit. | `TestMeanOfAnEndedTransactionIsNotAddedToTheSampleOfAnother` |
+| The trigger covered only the other connector | An unreplaced mean is discarded if it has fallen and its interval includes a cut. | `TestMeanThatFallsAfterACutCountsOnlyOnceItsIntervalFollowsTheCut` |
+
+  Discarding every mean across a cut was not chosen, because a charger that ignores the cut would then be noticed an interval late. Now only one that obeys it in part is, by one or two intervals, and only if it has neither periodic nor triggered samples.
+- **What remains:** Without periodic or triggered ones, a mean that has not fallen since an earlier one of its connection still counts (`TestMeanFromBeforeACutShowsNoOverdrawWithoutPeriodicOrTriggeredSamples`). Other models send a present value under that context, and it is then the only check of a cut.

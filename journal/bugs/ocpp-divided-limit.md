@@ -10,7 +10,8 @@
   All must now report `SuspendedEVSE`. That can have other causes, so the minimum also ends after 2 minutes at 0 A, which can pause a neighbour for another attempt. See `TestMinimumOfADividedLimitNeedsReportedSuspensionsAndExpiresAtZero`.
 - **Found by the next such test:** In an outage of the CSMS, the `Charging` statuses of a 1.6 station with one queue waited behind its backlog, and both vehicles were at 0 A for 141 of 170 s (`fixes18-queued-status-stops-charging-vehicles`). A backlog now raises no minimum, so the original bug remains during one. See `TestSuspensionsFromBeforeABacklogRaiseNoMinimumOfADividedLimit`.
 - **Also found by that test:** A station that suspended both vehicles for its own reason kept the raised minimum, and its neighbour stayed at 0 A (`fixes18-own-suspension-stops-neighbour`). Samples above a shared profile now end it (`TestDrawAboveASharedProfileEndsTheMinimumOfADividedLimit`).
-  The neighbour still stops until those samples, which cd1c64c did not do, so the case stays open. The fix stays, because the original bug strands vehicles in plain use.
+  The neighbour still stopped until those samples. So the gateway now triggers them as soon as two vehicles charge under such a limit, and a later suspension at that limit raises nothing (`TestSuspensionUnderALimitThatHasServedBothVehiclesRaisesNoMinimum`).
+  Two `Charging` statuses were not taken as proof, because a station that shares its limit may report them before it suspends both. One that suspends its vehicles before any such sample still looks like that station.
 - **Found by the independent test of those two fixes,** run by a model, which also proposed the corrections:
 
 | Case | Cause | Fix | Test |
@@ -30,4 +31,7 @@ The next such test found these, and proposed the corrections too:
 
 - **Open:** A vehicle whose start waits in a backlog is not counted (`fixes21-arrival-in-outage-suspends-station`). Counting every `SuspendedEVSE` passed that case, but was left out: some models report it after a transaction's end, and would get a wrong minimum.
 - **What remains:** Where the states wait behind the backlog, a station that charges one vehicle and one that suspends both send the same (`TestStationWhoseStatusesWaitInAnOutageDemandsTheMinimumOfBothVehicles`). Raising the minimum was tried, and stopped the former.
-  The handover lacks the raised minimum, so a reconnect stops both vehicles for another 15 s (`fixes19-reconnect-ends-divided-minimum`). No fix was tried: it needs a new field, and would carry a wrong minimum too.
+- **A reconnect** stopped both vehicles for another 16 s (`fixes19-reconnect-ends-divided-minimum`). The handover now has `needs_minimum_for_all`, and the owner keeps the minimum until the new connection has that. A wrong minimum is carried too, and expires as before.
+  See `TestRaisedMinimumOutlastsAReconnect` and `TestStationKeepsItsMinimumUntilItsNextConnectionHasTheHandover`.
+- **A full vehicle** prevented the minimum, so a station that gives it an equal part left the other at 0 A for ever (`ocpp-full-vehicle-suspends-station`). It now only lengthens the wait to 45 s, in which a model that charges one vehicle at a time can move on.
+  See `TestStationThatDividesItsLimitWithAFullVehicleDemandsTheMinimumOfBoth`.

@@ -22,7 +22,6 @@ that were tried or built; the others are only argued. The tests that are expecte
 | A stop that neither the store nor the gateway remembers is not resumed | It looks like a stop by the CSMS. Waiting for the store before each stop would delay safety cuts. | `TestStopThatNeitherTheStoreNorTheGatewayRemembersIsResumed` |
 | A native charger's two gateways freeze together | Only the charger can open a third path. To notice within a second, 60,000 chargers would each have to probe several times a second. | `TestChargerLeavesTwoFrozenGatewaysWithinASecond`, in `pkg/charger` |
 | An OCPP charger's gateway freezes | The frozen process holds its only connection. The [ping interval](ocpp-frozen-gateway.md) shortens the wait. | `TestOCPPChargerOfAFrozenGatewayIsCutWithinASecond`, in `e2e` |
-| A charger with a 30 s lease and calls of over 4 s renews too late | A grant that waits behind a reading has the older anchor, and the renewal follows it. Holding it back for the renewal would delay cuts. It passes with calls of up to 4.3 s. | `TestSlowChargerWhoseLimitKeepsChangingRenewsItsLeaseInTime` |
 | An offline uncontrolled charger keeps its neighbour at 0 A | One without power and one that draws its maximum send the same: nothing. | `TestOfflineUncontrolledChargerLeavesCurrentToItsNeighbour`, in `reconciler` |
 | A charger steps down about 80 s before a scheduled cap | A late `Heartbeat` reply can set its clock back by `reply_timeout_seconds` (O4), and it may be cut off from then on. A later step would exceed the cap. | `TestOCPPChargerStepsDownAtTheStartOfAScheduledCap`, in `reconciler` |
 | A stop above 256 KiB, or above 16 KiB when compressed, loses samples in a reconnect | [Compression](ocpp-large-stop.md) has raised the bound, but a message may have 1 MiB, and the store holds copies for 60,000 chargers. Tried: leaving such a stop in the charger. Later messages then waited 24 h instead of 15 minutes, and a CSMS that still rejected it lost the same samples. | `TestStopOfAnySizeKeepsItsSamplesInAReconnect` |

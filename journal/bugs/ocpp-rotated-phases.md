@@ -1,7 +1,9 @@
-# Open: connectors with rotated phases pass for an overdraw
+# Connectors with rotated phases passed for an overdraw
 
-- **Found by** the independent test of connectors, run by a model. Case: `connect5-rotated-phases-pass-for-overdraw`.
-- **How it showed:** 16 A on L1 and 16 A on L2 read as 32 A, so a scripted station lost its trust and both sessions.
-- **Cause:** Each connector's meter calls its own first phase L1, and `fillMeasurement` adds them by name.
-- **Not tried:** Mapping them by `ConnectorPhaseRotation`. At a model that already names the supply's phases, that would hide a real overdraw.
-- **Test:** `TestConnectorsWithRotatedPhasesShowNoOverdraw` is expected to fail.
+- **Found by** a review of the metering, by a model, which left a test that was expected to fail. Case: `ocpp-rotated-phases-pass-for-overdraw`.
+- **How it showed:** Two single-phase vehicles drew 16 A each from different phases under a limit of 16 A. The station lost its trust.
+- **Cause:** Each connector's meter calls its own first phase L1, and the gateway added the currents by that name.
+- **Fix:** At a three-phase station with several connectors, the gateway reads `ConnectorPhaseRotation`, or `PhaseRotation` of each EVSE, and adds by the supply's phases. It rotates nothing unless all connectors have a known rotation.
+  Some models already name the supply's phases. A vehicle always loads its own L1, so a sample without current there is left as it is.
+- **Test:** `TestCurrentsOfConnectorsAreAddedByThePhasesOfTheSupply`, and the case with `--overdraw`, in which equal rotations still cost the trust.
+- **Cost:** One more call on each connection of such a station, and one for each EVSE in 2.0.1. A wrong setting can hide the overdraw of single-phase vehicles. No physical station was tested.

@@ -131,7 +131,7 @@ func (c *Collector) recordConnector(at statusTime, handle int, target *connector
 		return reading{
 			sessionID: session.Id, start: at.convert(session.StartedAt, unit.DistantPast), takenAt: at.convert(takenAt, at.sentAt),
 			energyWh: session.EnergyWh, vehicleID: findVehicle(session.VehicleKey),
-			startRegisterWh: session.GetStartRegisterWh(), hasRegister: session.StartRegisterWh != nil, lacksFinalReading: session.LacksFinalReading,
+			startRegisterWh: session.GetStartRegisterWh(), hasRegister: session.StartRegisterWh != nil, lacksFinalReading: session.LacksFinalReading && session.EndedAt != 0,
 			unobservedSince: at.previousAt,
 		}
 	}

@@ -278,7 +278,11 @@ func (o *ocpp) readDemand() {
 	}
 	switch o.status.Ocpp.Demand {
 	case chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM:
-		o.Demand = allocator.Demand{MinAmps: unit.Amps(max(o.status.Ocpp.MinAmps, config.OCPP.GetLeastChargingAmps(int(o.encoding.PhaseCount)))), MaxAmps: config.MaxAmps, EnergyWh: energyWh}
+		minAmps := o.status.Ocpp.MinAmps
+		if o.status.Ocpp.Handover == nil && o.handover.GetNeedsMinimumForAll() {
+			minAmps = int32(o.Demand.MinAmps) // The connection learns of that minimum only from its first grant.
+		}
+		o.Demand = allocator.Demand{MinAmps: unit.Amps(max(minAmps, config.OCPP.GetLeastChargingAmps(int(o.encoding.PhaseCount)))), MaxAmps: config.MaxAmps, EnergyWh: energyWh}
 	case chargerpb.OcppDemand_OCPP_DEMAND_MINIMUM:
 		o.Demand = allocator.Demand{MaxAmps: max(config.MinAmps, 1), EnergyWh: energyWh}
 	case chargerpb.OcppDemand_OCPP_DEMAND_NONE:

@@ -71,6 +71,22 @@ func TestStationGetsTheMinimumThatItReportsOrNothing(t *testing.T) {
 	require.Zero(t, f.getLatestGrant("a").LimitAmps)
 }
 
+func TestStationKeepsItsMinimumUntilItsNextConnectionHasTheHandover(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased, Connectors: 3, LimitMode: topology.LimitStation}, "a", "b")
+	f.devices["b"].demand.MaxAmps = 64
+	f.putCap("safety", 30)
+	for _, test := range []struct {
+		handover              *chargerpb.OcppHandover
+		minAmps, expectedAmps int32
+	}{{&chargerpb.OcppHandover{NeedsMinimumForAll: true}, 18, 18}, {nil, 0, 18}, {&chargerpb.OcppHandover{}, 0, 15}} {
+		f.devices["a"].changeStatus = func(status *chargerpb.Status) {
+			status.Ocpp.MinAmps, status.Ocpp.Handover = test.minAmps, test.handover
+		}
+		f.runStations(2 * time.Minute)
+		require.Equal(t, test.expectedAmps, f.getLatestGrant("a").LimitAmps)
+	}
+}
+
 func TestRestoreStopsNoAcknowledgedChargerThatConnectsBeforeItsNeighbour(t *testing.T) {
 	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustAcknowledged}, "a", "b")
 	f.devices["b"].demand.MaxAmps = 64

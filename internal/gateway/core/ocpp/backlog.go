@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/connector"
 )
 
 // backlogGap is the silence after which a charger's queue counts as empty, and the time that a requested status has to arrive.
@@ -27,6 +28,10 @@ type backlogState struct {
 	calledAt time.Time
 	// endsAt is when its queue counts as empty, or zero.
 	endsAt time.Time
+	// isDrained is set once the charger has paused, over maxCallSilence after the connection's start and after existedAt.
+	// Unlike endsAt it does not depend on timestamps, which a charger without a clock writes when it sends a message.
+	isDrained bool
+	existedAt time.Time
 	// hasPassedStatus is set once a status has arrived since heldSince.
 	hasPassedStatus bool
 	// hidesVehicles is set while it may be unable to report an arrival.
@@ -42,6 +47,7 @@ func (b *backlogState) exists() bool {
 }
 
 func (b *backlogState) recordCall(now time.Time, isQueuedBilling bool) {
+	b.isDrained = b.isDrained || now.Sub(b.calledAt) > connector.NextReportTimeout && now.Sub(b.existedAt) > maxCallSilence
 	if b.isInherited, b.calledAt = false, now; isQueuedBilling || b.endsAt.After(now.Add(backlogGap)) {
 		b.endsAt = now.Add(backlogGap)
 	}
@@ -59,6 +65,9 @@ func (s *Session) stepBacklog(now time.Time) {
 		if hidVehicles && now.After(b.calledAt) {
 			b.endsAt = now.Add(maxRepetitionDelay)
 		}
+	}
+	if b.exists() {
+		b.isDrained, b.existedAt = false, now
 	}
 	if s.isDue(now, b.endsAt) {
 		b.endsAt, s.isStatusDue = time.Time{}, true

@@ -56,6 +56,8 @@ type clockState struct {
 	schedule       compositeSchedule
 	readAt         time.Time
 	acceptedBefore *chargerpb.Grant
+	// anchoredAt is when that reading was recorded.
+	anchoredAt time.Time
 	// ignoresReadings is set if the latest one got no reply.
 	ignoresReadings bool
 	// hasReadingReply is set once any reading or probe has got one.
@@ -188,7 +190,7 @@ func (s *Session) recordReading(now time.Time, r *reading, schedule compositeSch
 	c.lacksClock = c.printsOtherTime || !s.showsClock(r, schedule.start)
 	c.offsetSeconds = 0
 	c.schedule = schedule
-	c.readAt = r.sentAt
+	c.readAt, c.anchoredAt = r.sentAt, now
 	c.acceptedBefore = r.acceptedBefore
 	s.isStatusDue = true
 	if s.boot.phase == bootAccepted {

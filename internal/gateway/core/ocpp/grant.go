@@ -15,6 +15,10 @@ import (
 const (
 	// maxIdleGrantDelay is the time that the owner has to replace a grant with requires_idle.
 	maxIdleGrantDelay = 5 * time.Second
+	// renewalCallCount is the calls until a grant is renewed: itself, a reading, a grant that has waited for that, and the renewal.
+	renewalCallCount = 4
+	// renewalWaitDivisor bounds the wait for a renewal to a small part of the two calls that a cut then takes anyway.
+	renewalWaitDivisor = 16
 )
 
 // grantState follows the grants on one connection.
@@ -120,11 +124,21 @@ func (s *Session) isGrantDue(now time.Time) bool {
 	if s.grants.unsent.GetRequiresIdle() && (s.hasVehicle() || s.awaitsStationState(now)) && !s.isDue(now, s.grants.receivedAt.Add(maxIdleGrantDelay)) {
 		return false
 	}
-	if s.awaitsGuardStorage(now) {
+	if s.awaitsGuardStorage(now) || s.awaitsRenewal(now) {
 		return false
 	}
 	blocking := s.grants.blockingCall
 	return s.grants.unsent != nil && (blocking == nil || !blocking.answeredAt.IsZero() || s.isDue(now, blocking.sentAt.Add(ReplyTimeout)))
+}
+
+// awaitsRenewal lets the owner replace a grant that has waited behind a reading, if a slow charger would get the next one too late.
+func (s *Session) awaitsRenewal(now time.Time) bool {
+	unsent, roundTrip := s.grants.unsent, s.calls.roundTrip
+	if unsent == nil || unsent.Ocpp.Anchor >= s.clock.anchor || unsent.LimitAmps <= unsent.FallbackAmps {
+		return false
+	}
+	isEnding := time.UnixMicro(unsent.ExpiresAt).Sub(now) < renewalCallCount*roundTrip
+	return isEnding && !s.isDue(now, s.clock.anchoredAt.Add(roundTrip/renewalWaitDivisor))
 }
 
 // mayHoldOnlyGuard reports whether a failed write may have deleted the lease of a charger with a guard.
@@ -215,7 +229,7 @@ func (s *Session) recordAcceptance(now, sentAt time.Time, grant *chargerpb.Grant
 	}
 	g.mayBePaused = false
 	g.accepted = grant
-	s.meters.RecordLimit(grant.LimitAmps)
+	s.meters.RecordLimit(now, grant.LimitAmps)
 	g.holdsTransactionDefault = form.UsesTransactionDefault || grant.Ocpp.Encoding.UsesTransactionDefault
 	g.refusal = nil
 	s.adaptation.isTwoPeriodsProven, s.adaptation.hasReadUnits, s.adaptation.unitFault = form.HasTwoPeriods, false, ""

@@ -26,7 +26,8 @@ func (s *Session) buildHandover(now time.Time, d *detailsDraft) *chargerpb.OcppH
 		MayBePaused: g.mayBePaused, GuardFailure: g.guardFailure, IsGuardUnconfirmed: g.isGuardUnconfirmed, MayLackLease: g.mayLackLease, NeedsResumeIdTag: s.needsResumeIDTag,
 		MayHaveStopped: s.admission.refusesTransactions || s.station.MayHaveStopped && isIncomplete, MayHaveDisabled: s.mayHaveDisabled,
 		AppliesOnlyLevelZero: s.adaptation.appliesOnlyLevelZero, ClearedPurpose: s.adaptation.clearedPurpose,
-		ReportsOccupancy: s.occupancy.isProven, ProfileDoubtEpoch: g.profileDoubtEpoch, ZoneSkewSeconds: int32(s.clock.timestamps.getZoneSkew() / time.Second),
+		NeedsMinimumForAll: s.sharedLimit.needsMinimumForAll,
+		ReportsOccupancy:   s.occupancy.isProven, ProfileDoubtEpoch: g.profileDoubtEpoch, ZoneSkewSeconds: int32(s.clock.timestamps.getZoneSkew() / time.Second),
 	}
 	if !g.pauses.Start.IsZero() {
 		handover.PauseStart = g.pauses.Start.Unix()
@@ -48,7 +49,7 @@ func (s *Session) applyHandover(now time.Time, handover *chargerpb.OcppHandover)
 	g := &s.grants
 	g.guardFailure, g.isGuardUnconfirmed = handover.GetGuardFailure(), handover.GetIsGuardUnconfirmed()
 	s.adaptation.appliesOnlyLevelZero, s.adaptation.clearedPurpose = handover.GetAppliesOnlyLevelZero(), handover.GetClearedPurpose()
-	s.occupancy.isProven = handover.GetReportsOccupancy()
+	s.occupancy.isProven, s.sharedLimit.needsMinimumForAll = handover.GetReportsOccupancy(), handover.GetNeedsMinimumForAll()
 	// The guard allows no current, so a reading with some shows another profile.
 	g.mayLackLease = handover.GetMayLackLease() && !s.clock.schedule.allowsCurrent()
 	g.profileDoubtEpoch = handover.GetProfileDoubtEpoch()
@@ -75,7 +76,7 @@ func (s *Session) applyHandover(now time.Time, handover *chargerpb.OcppHandover)
 		s.sessions.VisitEarlyStarts(s.clock.timestamps.verifyInheritedZone)
 		s.sessions.RedateEarlyEvents(s.clock.correctTimestamp)
 	}
-	s.sessions.ApplyHandover(now, handover.GetSessions())
+	s.sessions.ApplyHandover(now, handover.GetSessions(), handover.GetMayLackLease()) // A restore or the closure of a site sets that.
 	if !s.retries.hasRestarted {
 		s.retries.observedRisk = handover.GetBillingRisk()
 	}

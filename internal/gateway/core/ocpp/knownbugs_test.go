@@ -69,36 +69,6 @@ func TestStopThatNeitherTheStoreNorTheGatewayRemembersIsResumed(t *testing.T) {
 	knownbug.ExpectFailure(t, "ocpp-forgotten-stop", "got 0", compareCount("A", 20, int(h.charger.GetDrawAmps())))
 }
 
-func TestSlowChargerWhoseLimitKeepsChangingRenewsItsLeaseInTime(t *testing.T) {
-	h := newHarness(t, codec.Version16)
-	h.sendGrant(20, 6)
-	h.isStalled = true
-	limitAmps, lowestAmps := int32(20), int32(20)
-	for range 30 {
-		// Each call takes 4.5 s, and the owner sends another limit from the latest anchor during each.
-		limitAmps = 36 - limitAmps
-		h.sendGrant(limitAmps, 6)
-		for range 45 {
-			h.advance(100 * time.Millisecond)
-			lowestAmps = min(lowestAmps, h.charger.GetState().LimitAmps)
-		}
-		require.Empty(t, h.deliverMessages())
-		h.toCharger = nil
-		h.exchange()
-	}
-	require.NoError(t, h.failure)
-	knownbug.ExpectFailure(t, "ocpp-slow-calls-delay-renewal", "got 6", compareCount("A", 16, int(lowestAmps)))
-}
-
-func TestStationThatDividesItsLimitWithAFullVehicleDemandsTheMinimumOfBoth(t *testing.T) {
-	h := newSharedLimitHarness(t)
-	h.sendGrant(10, 10)
-	h.reportConnectorStatus(1, "SuspendedEVSE")
-	h.reportConnectorStatus(2, "SuspendedEV")
-	h.advance(time.Minute)
-	knownbug.ExpectFailure(t, "ocpp-full-vehicle-keeps-share", "got 0", compareCount("A", 12, int(h.status.Ocpp.MinAmps)))
-}
-
 func TestStationWhoseStatusesWaitBehindBillingDemandsTheMinimumOfBothVehicles(t *testing.T) {
 	h := newSharedLimitHarness(t)
 	h.sendGrant(0, 0)
@@ -142,16 +112,6 @@ func TestSessionWhoseStartWaitsInTheChargerIsStoppedWithoutAnUnlock(t *testing.T
 	h.advance(time.Second)
 	require.Equal(t, 1, h.countSent("UnlockConnector"))
 	knownbug.ExpectFailure(t, "ocpp-blocked-start-has-no-id", "got 32", compareCount("A", 0, int(h.charger.GetDrawAmps())))
-}
-
-func TestConnectorsWithRotatedPhasesShowNoOverdraw(t *testing.T) {
-	h := newSharedLimitHarness(t)
-	h.encoding.PhaseCount = 3
-	h.charger.Config.ReportedSettings = map[string]string{"ConnectorPhaseRotation": "0.RST,1.RST,2.STR"}
-	for _, connectorID := range []int{1, 2} {
-		h.receiveSamples(connectorID, `{"measurand":"Current.Import","phase":"L1","value":"16"}`)
-	}
-	knownbug.ExpectFailure(t, "ocpp-rotated-phases", "got 32", compareCount("A", 16, int(h.status.Ocpp.GetMeasuredAmps())))
 }
 
 func TestMeanFromBeforeACutShowsNoOverdrawWithoutPeriodicOrTriggeredSamples(t *testing.T) {

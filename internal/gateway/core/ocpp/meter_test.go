@@ -299,3 +299,58 @@ func TestHiddenClockThatIsAheadIsNamedAndRaisesNoLimit(t *testing.T) {
 	h.requireLimit(6)
 	require.Regexp(t, "has timestamps that are off by", h.status.Ocpp.Warnings)
 }
+
+func (h *harness) receiveMean(connectorID, amps int) {
+	h.receiveSamples(connectorID, fmt.Sprintf(`{"measurand":"Current.Import","context":"Sample.Clock","value":"%d"}`, amps))
+	h.answerUpstream()
+	h.advance(7 * time.Second)
+}
+
+func TestFirstMeanOfAConnectionIsDiscardedAtAVacantConnector(t *testing.T) {
+	h := newSharedLimitHarness(t)
+	h.reportConnectorStatus(2, "Available")
+	h.reconnectProxy(0)
+	for _, expectedAmps := range []int32{0, 16} {
+		h.advance(20 * time.Second)
+		h.receiveMean(2, 16)
+		require.Equal(t, expectedAmps, h.status.Ocpp.GetMeasuredAmps())
+	}
+}
+
+// The means are a minute apart, and the first is 20 A under a limit of 20 A. An expected value of 0 stands for no new measurement.
+func TestMeanThatFallsAfterACutCountsOnlyOnceItsIntervalFollowsTheCut(t *testing.T) {
+	for name, test := range map[string]struct {
+		cutDelay            time.Duration
+		means, expectedAmps []int
+	}{
+		"obeyed":        {40 * time.Second, []int{18, 10}, []int{0, 10}},
+		"obeyed late":   {50 * time.Second, []int{19, 13, 10}, []int{0, 0, 10}},
+		"ignored":       {20 * time.Second, []int{20}, []int{20}},
+		"partly obeyed": {20 * time.Second, []int{18, 16}, []int{0, 16}},
+	} {
+		h := newScriptedHarness(t, codec.Version16)
+		h.reportStart(1, "DRIVER-A")
+		h.sendGrant(20, 20)
+		h.receiveMean(1, 20)
+		h.advance(test.cutDelay - 7*time.Second)
+		h.sendGrant(10, 10)
+		h.advance(time.Minute - test.cutDelay)
+		for index, amps := range test.means {
+			sampledAt, actualAmps := h.now, 0
+			if h.receiveMean(1, amps); h.status.Ocpp.MeasuredAt >= sampledAt.Add(-time.Second).UnixMicro() {
+				actualAmps = int(h.status.Ocpp.GetMeasuredAmps())
+			}
+			require.Equal(t, test.expectedAmps[index], actualAmps, "%s, mean %d", name, index)
+			h.advance(53 * time.Second)
+		}
+	}
+}
+
+func TestMeanOfAnEndedTransactionIsNotAddedToTheSampleOfAnother(t *testing.T) {
+	h := newSharedLimitHarness(t)
+	h.reportConnectorStatus(1, "Available")
+	h.advance(5 * time.Second)
+	h.receiveSamples(1, `{"measurand":"Current.Import","context":"Sample.Clock","value":"9"}`)
+	h.receiveSamples(2, `{"measurand":"Current.Import","context":"Trigger","value":"20"}`)
+	require.EqualValues(t, 20, h.status.Ocpp.GetMeasuredAmps())
+}

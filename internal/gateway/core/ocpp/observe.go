@@ -104,6 +104,7 @@ func (s *Session) dateMessage(now time.Time, report *codec.Report, timestamp cod
 		if report.MeterStart != "" || report.EventType == "Started" {
 			s.clock.timestamps.verifyInheritedZone(now, message.WrittenAt)
 		}
+		s.clock.checkForJump(now, message.WrittenAt)
 		message.OccurredAt = now.Add(min(s.clock.convertTimestamp(now, message.WrittenAt).Sub(now), 0))
 	}
 	message.IsQueued = report.Offline == "true" || now.Sub(message.OccurredAt) > metering.MaxSampleAge

@@ -97,23 +97,6 @@ func TestTransactionWithAPositiveLocalIDStaysOneSession(t *testing.T) {
 	}
 }
 
-func TestKnownFaultOfABackupBetweenAnOfflineStartAndItsFirstSample(t *testing.T) {
-	r := newRecordingRun(t, codec.Version16, 1)
-	queue := offlineQueue{startedAt: r.now}
-	queue.addStart(1, 1, lifetimeWh)
-	// The restore has lost the stop of the first transaction, and the start of this one.
-	queue.addStop(8, 77, lifetimeWh+2000)
-	r.sendMessage(queue.messages[0])
-	r.reconnect()
-	r.sendMessage(queue.messages[1])
-	sessions, _ := r.readRecords()
-	var failure error
-	if energyWh := sessions[0].Amount.GetEnergyWh(); energyWh > 0 {
-		failure = fmt.Errorf("the first session has %d Wh", energyWh)
-	}
-	knownbug.ExpectFailure(t, "a restored offline start gets the energy of a later transaction", "has 2000 Wh", failure)
-}
-
 func TestKnownFaultOfAClockThatIsSetLongBeforeAQueuedStart(t *testing.T) {
 	r := newRecordingRun(t, codec.Version16, 1)
 	r.connect()
@@ -128,4 +111,19 @@ func TestKnownFaultOfAClockThatIsSetLongBeforeAQueuedStart(t *testing.T) {
 		failure = fmt.Errorf("the session starts %v early", offset)
 	}
 	knownbug.ExpectFailure(t, "a queued start is dated in the zone that the charger has left", "starts 1h0m0s early", failure)
+}
+
+func TestRestoredOfflineStartGetsNoEnergyOfALaterTransaction(t *testing.T) {
+	r := newRecordingRun(t, codec.Version16, 1)
+	queue := offlineQueue{startedAt: r.now}
+	queue.addStart(1, 1, lifetimeWh)
+	// The restore has lost the stop of the first transaction, and the start of this one.
+	queue.addStop(8, 77, lifetimeWh+2000)
+	r.sendMessage(queue.messages[0])
+	r.handover.IsGuardUnconfirmed, r.handover.MayLackLease = true, true
+	r.reconnect()
+	r.sendMessage(queue.messages[1])
+	sessions, _ := r.readRecords()
+	require.Zero(t, sessions[0].Amount.GetEnergyWh())
+	require.True(t, sessions[0].LacksFinalReading)
 }

@@ -40,6 +40,7 @@ func (s *Session) logSession(now time.Time, action string, message connector.Mes
 	case action != codec.ActionTransactionEvent && action != codec.ActionMeterValues:
 		return false
 	}
+	event.Reading.IsLive = s.backlog.isDrained && !message.IsQueued
 	if tag, tagType := message.GetIDToken(); tag != "" {
 		event.VehicleKey, event.NamesVehicle = charger.HashVehicleID(tag), strings.EqualFold(tagType, "MacAddress")
 	}

@@ -109,6 +109,7 @@ type Session struct {
 
 	// mayHaveDisabled and needsResumeIDTag are those of the handover.
 	mayHaveDisabled, needsResumeIDTag bool
+	hasRequestedRotations             bool
 	// clearedDefaultMask has a bit for each outlet that clearSkippedDefault has rid of its foreign profiles.
 	clearedDefaultMask uint32
 
@@ -142,7 +143,8 @@ func NewSession(config Config, now time.Time) *Session {
 			holdsTransactionDefault: config.History.holdsTransactionDefault,
 			ownLeasePurpose:         config.History.ownLeasePurpose,
 		},
-		clock: clockState{readingDueAt: now.Add(firstReadingDelay)},
+		backlog: backlogState{existedAt: now},
+		clock:   clockState{readingDueAt: now.Add(firstReadingDelay)},
 	}
 	s.clearedDefaultMask = config.History.clearedDefaultMask
 	s.meters, s.station = metering.NewStation(connector.Config{Version: config.Version, HasCSMS: config.Proxy != nil, OpenedAt: now}, limitView{s}, limitView{s})
@@ -211,6 +213,7 @@ func (s *Session) Step(now time.Time) Output {
 		s.stepSkippedDefaults(now)
 		s.stepTransactions(now)
 		s.stepSharedLimit(now)
+		s.stepRotations()
 		s.stepLevelZero(now)
 		s.stepSetup(now)
 		s.stepTemporaryGuard(now)

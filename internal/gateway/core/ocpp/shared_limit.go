@@ -1,11 +1,13 @@
 package ocpp
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/connector"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/profile"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
@@ -17,11 +19,15 @@ import (
 const (
 	// suspensionTimeout is above the time in which a vehicle starts once it has current.
 	suspensionTimeout = 15 * time.Second
+	// pausedVehicleTimeout replaces it beside a vehicle that has paused, to which a model that charges one at a time offers the limit first.
+	pausedVehicleTimeout = 45 * time.Second
 	// After raisedMinimumTimeout at 0 A, a lower limit is tried again, because the suspension may have had another cause.
 	raisedMinimumTimeout = 2 * time.Minute
 	// maxPartErrorAmps covers a part that is rounded down, and a vehicle that stays a little below it.
 	maxPartErrorAmps = 1.5
 	maxLowLimitCount = 16
+	// A transaction that starts minStartDelay after a cut is taken to have its samples under the lower limit.
+	minStartDelay = 5 * time.Second
 )
 
 // lowLimit is a time in which the limit was above 0 A, but below the minimum for all connectors. end is zero if it has none.
@@ -43,6 +49,10 @@ type sharedLimitState struct {
 	// profileAmps is the first limit of the accepted profile, and loweredAt the time at which it last fell.
 	profileAmps int32
 	loweredAt   time.Time
+	// sufficientAmps is the lowest limit of which samples have shown that each vehicle gets the whole profile, or 0.
+	sufficientAmps int32
+	// hasRequestedSamples is set once those have been triggered for the present transactions.
+	hasRequestedSamples bool
 }
 
 func (l *sharedLimitState) recordProfile(now time.Time, written profile.Profile, encoding *chargerpb.OcppEncoding) {
@@ -107,21 +117,40 @@ func (s *Session) stepSharedLimit(now time.Time) {
 		l.needsMinimumForAll, s.isStatusDue = false, true
 		l.retryCount++
 	}
-	if l.needsMinimumForAll && s.exceedsSharedProfile() {
-		l.needsMinimumForAll, s.isStatusDue = false, true
-	}
-	// A model that charges one vehicle at a time may be offering the limit to one that has paused.
-	hasPausedVehicle := s.station.Count(func(o *connector.Connector) bool { return o.GetDemand() == connector.DemandMinimum }) > 0
-	isTooLow := l.isTooLow(now, 0, transactionCount) || s.isDividedLimitTooLow(now, transactionCount)
-	if !isTooLow || hasPausedVehicle || s.isCharging() || !s.hasVehicle() || !isStateKnown {
+	s.stepSufficientLimit(now, transactionCount)
+	isTooLow := l.isTooLow(now, 0, transactionCount) || s.isDividedLimitTooLow(now, transactionCount) && s.station.Count(isSuspended) == transactionCount
+	if !isTooLow || s.isCharging() || !s.hasVehicle() || !isStateKnown {
 		l.suspendedSince = time.Time{}
 		return
 	}
 	if l.suspendedSince.IsZero() {
 		l.suspendedSince = now
 	}
-	if !l.needsMinimumForAll && s.isDue(now, l.suspendedSince.Add(suspensionTimeout)) {
+	timeout := suspensionTimeout
+	if s.station.Count(func(o *connector.Connector) bool { return o.GetDemand() == connector.DemandMinimum }) > 0 {
+		timeout = pausedVehicleTimeout
+	}
+	if !l.needsMinimumForAll && s.isDue(now, l.suspendedSince.Add(timeout)) {
 		l.needsMinimumForAll, s.isStatusDue = true, true
+	}
+}
+
+func isSuspended(o *connector.Connector) bool {
+	return o.IsRunning() && (o.State == connector.StateSuspendedByStation || o.State == connector.StateSuspendedByVehicle)
+}
+
+// stepSufficientLimit looks for samples which show that a later suspension has another cause than the limit, such as a timer of the station.
+func (s *Session) stepSufficientLimit(now time.Time, transactionCount int32) {
+	l := &s.sharedLimit
+	switch {
+	case transactionCount < 2:
+		l.sufficientAmps, l.hasRequestedSamples = 0, false
+	case s.exceedsSharedProfile():
+		l.sufficientAmps = min(cmp.Or(l.sufficientAmps, l.profileAmps), l.profileAmps)
+		l.needsMinimumForAll, s.isStatusDue = false, s.isStatusDue || l.needsMinimumForAll
+	case !l.hasRequestedSamples && s.station.Count((*connector.Connector).IsCharging) > 1 && s.isDividedLimitTooLow(now, transactionCount):
+		l.hasRequestedSamples = true
+		s.queueTrigger(codec.ActionMeterValues)
 	}
 }
 
@@ -131,11 +160,9 @@ func (s *Session) isDividedLimitTooLow(now time.Time, vehicleCount int32) bool {
 	if vehicleCount < 2 || s.grants.accepted == nil || encoding.Divisor <= 1 || encoding.MilliwattsPerAmp != 0 || encoding.UsesTransactionDefault {
 		return false
 	}
-	servedCount := profile.Forms[s.setup.formIndex].NewProfile(s.grants.accepted).FindAmps(now) / encoding.Divisor / topology.DefaultMinAmps
-	suspendedCount := s.station.Count(func(o *connector.Connector) bool {
-		return o.IsRunning() && o.State == connector.StateSuspendedByStation
-	})
-	return servedCount > 0 && servedCount < vehicleCount && suspendedCount == vehicleCount
+	limitAmps, sufficientAmps := profile.Forms[s.setup.formIndex].NewProfile(s.grants.accepted).FindAmps(now), s.sharedLimit.sufficientAmps
+	servedCount := limitAmps / encoding.Divisor / topology.DefaultMinAmps
+	return servedCount > 0 && servedCount < vehicleCount && (sufficientAmps == 0 || limitAmps < sufficientAmps)
 }
 
 // exceedsSharedProfile reports whether the vehicles draw more than a model that shares a divided limit would allow.
@@ -145,9 +172,10 @@ func (s *Session) exceedsSharedProfile() bool {
 		return false
 	}
 	halfAmps := float64(s.grants.accepted.LimitAmps/encoding.Divisor) / 2
-	return halfAmps >= topology.DefaultMinAmps && s.station.Count(func(o *connector.Connector) bool {
+	return 2*halfAmps >= topology.DefaultMinAmps && s.station.Count(func(o *connector.Connector) bool {
 		amps, sampledAt := s.meters.GetLatestAmps(o.ID)
-		isCurrent := sampledAt.Sub(s.sharedLimit.loweredAt) >= suspensionTimeout
+		loweredAt := s.sharedLimit.loweredAt
+		isCurrent := sampledAt.Sub(loweredAt) >= suspensionTimeout || o.Transaction.StartedAt.Sub(loweredAt) >= minStartDelay
 		return o.IsCharging() && isCurrent && slices.Max(amps[:]) > halfAmps+maxPartErrorAmps
 	}) > 1
 }

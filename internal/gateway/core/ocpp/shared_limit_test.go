@@ -281,3 +281,60 @@ func TestSuspensionsRaiseTheMinimumInAnOutageOfTheCSMS(t *testing.T) {
 		}
 	}
 }
+
+func TestStationThatDividesItsLimitWithAFullVehicleDemandsTheMinimumOfBoth(t *testing.T) {
+	for _, divisor := range []int32{1, 2} {
+		for firstStatus, expectedAmps := range map[string]int32{"SuspendedEVSE": 12 * divisor, "SuspendedEV": 0, "Charging": 0} {
+			h := newSharedLimitHarness(t)
+			h.encoding.Divisor = divisor
+			h.sendGrant(10*divisor, 10*divisor)
+			h.reportConnectorStatus(1, firstStatus)
+			h.reportConnectorStatus(2, "SuspendedEV")
+			h.advance(time.Minute)
+			require.Equal(t, expectedAmps, h.status.Ocpp.MinAmps, "%s, divisor %d", firstStatus, divisor)
+		}
+	}
+}
+
+func (h *harness) reportBothStatuses(status string) {
+	h.reportConnectorStatus(1, status)
+	h.reportConnectorStatus(2, status)
+}
+
+func TestRaisedMinimumOutlastsAReconnect(t *testing.T) {
+	for secondStatus, expectedAmps := range map[string]int32{"Charging": 12, "Available": 0} {
+		h := newSharedLimitHarness(t)
+		h.sendGrant(10, 10)
+		h.reportBothStatuses("SuspendedEVSE")
+		h.advance(16 * time.Second)
+		h.sendGrant(12, 12)
+		h.reportBothStatuses("Charging")
+		h.reconnectProxy(12)
+		h.reportConnectorStatus(1, "Charging")
+		h.reportConnectorStatus(2, secondStatus)
+		require.Equal(t, expectedAmps, h.status.Ocpp.MinAmps, secondStatus)
+	}
+}
+
+func TestSuspensionUnderALimitThatHasServedBothVehiclesRaisesNoMinimum(t *testing.T) {
+	// A model that shares a profile of 10 A draws 10 A for each vehicle only until it has applied that cut.
+	for name, test := range map[string]struct {
+		sampleDelay                  time.Duration
+		laterLimitAmps, expectedAmps int32
+	}{"same limit": {20 * time.Second, 20, 0}, "lower limit": {20 * time.Second, 16, 24}, "samples during the cut": {time.Second, 20, 24}} {
+		h := newSharedLimitHarness(t)
+		h.encoding.Divisor = 2
+		h.sendGrant(40, 40)
+		h.advance(time.Second)
+		h.sendGrant(20, 20)
+		h.advance(test.sampleDelay)
+		for id := 1; id <= 2; id++ {
+			h.receiveSamples(id, formatSample("Current.Import", "Outlet", 10))
+			h.answerUpstream()
+		}
+		h.sendGrant(test.laterLimitAmps, test.laterLimitAmps)
+		h.reportBothStatuses("SuspendedEVSE")
+		h.advance(time.Minute)
+		require.Equal(t, test.expectedAmps, h.status.Ocpp.MinAmps, name)
+	}
+}

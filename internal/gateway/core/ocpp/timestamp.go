@@ -64,6 +64,15 @@ func (t *timestampSkew) verifyInheritedZone(receivedAt, timestamp time.Time) {
 	}
 }
 
+// checkForJump precedes convertTimestamp. A clock that has jumped ahead may have ended the lease, and only a reading leads to its correction.
+func (c *clockState) checkForJump(now, timestamp time.Time) {
+	t := &c.timestamps
+	hasJumped := !t.candidateAt.IsZero() && t.candidate-now.Sub(timestamp) > metering.MaxSampleAge && c.correctTimestamp(now, timestamp).Sub(now) > metering.MaxSampleAge
+	if dueAt := c.readAt.Add(correctionTimeout); hasJumped && c.readingCount > 0 && dueAt.Before(c.readingDueAt) && now.Before(c.readingDueAt) {
+		c.readingDueAt = now.Add(max(dueAt.Sub(now), 0))
+	}
+}
+
 // convertTimestamp returns the gateway's time for a timestamp in a message that has arrived at now.
 func (c *clockState) convertTimestamp(now, timestamp time.Time) time.Time {
 	t, skew := &c.timestamps, now.Sub(timestamp)

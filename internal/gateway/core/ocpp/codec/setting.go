@@ -23,6 +23,7 @@ var (
 	SettingLocalList          = Setting{"LocalAuthListEnabled", "LocalAuthListCtrlr", "Enabled", ""}
 	SettingAuthorizationCache = Setting{"AuthorizationCacheEnabled", "AuthCacheCtrlr", "Enabled", ""}
 	SettingPingInterval       = Setting{"WebSocketPingInterval", "OCPPCommCtrlr", "WebSocketPingInterval", ""}
+	SettingPhaseRotation      = Setting{"ConnectorPhaseRotation", "EVSE", "PhaseRotation", ""}
 	SettingStopPoint          = Setting{Component: "TxCtrlr", Variable: "TxStopPoint"}
 )
 
@@ -60,8 +61,13 @@ func (v Version) NewSettingRead(s Setting) Call {
 
 // NewAvailabilityQuery reads the AvailabilityState of an EVSE, in OCPP 2.0.1.
 func NewAvailabilityQuery(evseID int32) Call {
+	return NewEVSEQuery(evseID, "AvailabilityState")
+}
+
+// NewEVSEQuery reads a variable of an EVSE, in OCPP 2.0.1.
+func NewEVSEQuery(evseID int32, variable string) Call {
 	payload := appendInteger(nil, `{"getVariableData":[{"component":{"name":"EVSE","evse":{"id":`, int64(evseID))
-	return Call{"GetVariables", append(payload, `}},"variable":{"name":"AvailabilityState"}}]}`...)}
+	return Call{"GetVariables", append(payload, `}},"variable":{"name":"`+variable+`"}}]}`...)}
 }
 
 // ParseAvailability reads the reply to NewAvailabilityQuery. It returns "" if that has no value.

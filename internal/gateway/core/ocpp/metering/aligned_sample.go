@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/connector"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/timer"
@@ -20,8 +21,19 @@ type heldLoad struct {
 	receivedAt, dueAt time.Time
 	// isWithinLimit is set if it waits only because another outlet's sample is held.
 	isWithinLimit bool
-	// followsEnd is set if it may be the mean of a transaction that has ended, for which many models trigger no sample.
-	followsEnd bool
+	// isExplained is set if it may be the mean of a transaction that has ended, for which many models trigger no sample, or has fallen after a cut.
+	isExplained bool
+}
+
+// usualSettleTime is the time after a cut that the next mean may still include.
+const usualSettleTime = topology.DefaultOCPPSettleSeconds * time.Second
+
+// recordMean reports whether the clock-aligned sample of amps is below the previous one, and its interval may include a higher limit.
+// A charger that ignores a cut keeps its current, so its overdraw counts at once.
+func (s *Station) recordMean(now time.Time, o *outlet, amps float64) (followsCut bool) {
+	followsCut = amps <= o.previousMeanAmps-1 && s.loweredAt.After(o.previousMeanAt.Add(-usualSettleTime))
+	o.hasChargedSinceMean, o.previousMeanAmps, o.previousMeanAt = false, amps, now
+	return followsCut
 }
 
 // holdAlignedLoad moves the load of values into the outlet's heldLoad, or lets it replace that.
@@ -33,11 +45,9 @@ func (s *Station) holdAlignedLoad(now time.Time, o *outlet, values *Values) {
 	if sampledAt := values.load.sampledAt; sampledAt.IsZero() || now.Sub(s.source.ConvertTimestamp(now, sampledAt)).Abs() > MaxSampleAge {
 		return
 	}
-	followsEnd := o.hasChargedSinceMean && !s.isTransactionRunningAt(o)
-	if !values.isInstantaneous {
-		o.hasChargedSinceMean = false
-	}
-	switch current := values.load.getAmps(encoding); {
+	current, followsEnd := values.load.getAmps(encoding), o.hasChargedSinceMean && !s.isTransactionRunningAt(o)
+	followsCut := !values.isInstantaneous && s.recordMean(now, o, slices.Max(current.amps[:]))
+	switch {
 	case !current.isKnown:
 	case values.isInstantaneous:
 		// Some meters report 0 for what they do not measure.
@@ -58,8 +68,10 @@ func (s *Station) holdAlignedLoad(now time.Time, o *outlet, values *Values) {
 			m.heldLoad = &heldLoad{dueAt: cmp.Or(s.findHeldLoadDeadline(), now.Add(connector.NextReportTimeout))}
 			s.needsSample = true
 		}
-		*m.heldLoad = heldLoad{load: values.load, timestamp: values.loadTimestamp, receivedAt: now, dueAt: m.heldLoad.dueAt, followsEnd: followsEnd}
+		*m.heldLoad = heldLoad{load: values.load, timestamp: values.loadTimestamp, receivedAt: now, dueAt: m.heldLoad.dueAt, isExplained: followsEnd || followsCut}
 		values.load = load{}
+	case slices.Max(current.amps[:]) >= 1 && followsEnd:
+		m.heldLoad, values.load = nil, load{} // It would be added to the later sample of another outlet.
 	case slices.Max(current.amps[:]) >= 1 && m.heldLoad == nil && !s.findHeldLoadDeadline().IsZero():
 		// This mean would be added to the other outlet's triggered sample of the same second.
 		m.heldLoad = &heldLoad{load: values.load, timestamp: values.loadTimestamp, receivedAt: now, dueAt: s.findHeldLoadDeadline(), isWithinLimit: true}
@@ -95,7 +107,7 @@ func (s *Station) stepHeldLoads(now time.Time, deadlines *timer.Timer) (hasChang
 		o.hasChargedSinceMean = o.hasChargedSinceMean || s.isChargingAt(o) && s.isTransactionRunningAt(o)
 		if held := o.meter.heldLoad; held != nil && deadlines.IsDue(now, held.dueAt) {
 			o.meter.heldLoad, hasChanged = nil, true
-			if !held.followsEnd {
+			if !held.isExplained {
 				s.applyMeterValues(held.receivedAt, o, &Values{samples: samples{load: held.load}, loadTimestamp: held.timestamp})
 			}
 		}

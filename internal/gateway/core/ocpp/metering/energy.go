@@ -23,7 +23,11 @@ type energyWindow struct {
 }
 
 // RecordLimit follows an accepted grant.
-func (s *Station) RecordLimit(limitAmps int32) {
+func (s *Station) RecordLimit(now time.Time, limitAmps int32) {
+	if limitAmps < s.limitAmps {
+		s.loweredAt = now
+	}
+	s.limitAmps = limitAmps
 	for id := range s.outlets {
 		window := &s.outlets[id].meter.window
 		window.highestLimitAmps = max(window.highestLimitAmps, limitAmps)

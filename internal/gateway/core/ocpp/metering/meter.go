@@ -78,6 +78,7 @@ func (m *meter) recordValues(now time.Time, values *Values, source Source) {
 // RecordValues takes the samples of a connector.
 func (s *Station) RecordValues(now time.Time, id int32, values *Values) {
 	o := s.getOutlet(id)
+	s.rotateLoad(o, &values.load)
 	s.discardSiteLoad(now, o, &values.load)
 	s.discardLoadWithoutPower(o, values)
 	s.discardAlignedLoad(now, o, values)

@@ -23,6 +23,8 @@ type Reading struct {
 	IsOfInlet, IsStartOfInlet bool
 	// IsFinal is set if no later reading of the transaction will follow.
 	IsFinal bool
+	// IsLive is set if the reading cannot have waited in the charger, so its time is right whatever that clock says.
+	IsLive bool
 }
 
 // GetReading returns the newest of each value.

@@ -13,12 +13,16 @@ const (
 	maxBatteryWh = 1_000_000
 	// defaultMaxWatts applies while the owner has not told the power of the station.
 	defaultMaxWatts = 1_000_000
+	// A jump exceeds jumpFactor times the station's power for maxLinkDelay longer. That covers a topology with too few phases, and a stalled link.
+	jumpFactor   = 3
+	maxLinkDelay = 2 * time.Minute
 )
 
 // Register follows a connector's energy register through one transaction.
 //
 // A rise that the station cannot have delivered in its time counts only once the next reading confirms it. A wrong
 // sample is never confirmed. Timestamps that are too close are, as from a queue of a charger without a clock.
+// Between two live readings the time is known, so a far higher rise is a jump of the register, which never counts.
 type Register struct {
 	// startWh is the register at the start of the transaction if hasStart is set, and otherwise its first value.
 	startWh, energyWh float64
@@ -28,6 +32,8 @@ type Register struct {
 	unconfirmedWh float64
 	// lowerStartWh is the latest reading if that is below a first value which nothing has confirmed, and otherwise 0.
 	lowerStartWh float64
+	// jumpWh is by how much the latest jump has raised startWh, or 0.
+	jumpWh float64
 	// These are Unix seconds. risenAt is the time of the reading that gave energyWh.
 	startedAt, risenAt    int64
 	hasRegister, hasStart bool
@@ -37,6 +43,8 @@ type Register struct {
 	isRelative bool
 	// isRateUnbounded is set once such a rise has been confirmed.
 	isRateUnbounded bool
+	// isRiseLive is IsLive of the reading at risenAt. isJumpUnconfirmed is set if unconfirmedWh is from a jump.
+	isRiseLive, isJumpUnconfirmed, hasJumped bool
 	// hasInletOrigin is set if startWh is from the inlet, and hasOutletReading by a reading of any other location.
 	hasInletOrigin, hasOutletReading bool
 }
@@ -44,7 +52,7 @@ type Register struct {
 // Record takes the readings in the order of their messages. maxWatts is 0 if it is unknown.
 func (r *Register) Record(reading Reading, takenAt time.Time, maxWatts uint32) {
 	if !r.hasRegister {
-		r.startedAt, r.risenAt = takenAt.Unix(), takenAt.Unix()
+		r.startedAt, r.risenAt, r.isRiseLive = takenAt.Unix(), takenAt.Unix(), reading.IsLive
 	}
 	if reading.StartWh != nil {
 		r.recordStart(*reading.StartWh, reading.IsStartOfInlet)
@@ -59,19 +67,30 @@ func (r *Register) Record(reading Reading, takenAt time.Time, maxWatts uint32) {
 	} else if !r.hasStart && !r.isStartConfirmed {
 		r.verifyFirstValue()
 	}
+	r.verifyJump()
 	maxRiseWh := r.GetMaxRiseWh(takenAt, maxWatts)
 	if !r.selectOrigin(maxRiseWh) {
 		return
 	}
 	energyWh, unconfirmedWh := r.registerWh-r.getOriginWh(), r.unconfirmedWh
-	switch r.unconfirmedWh = 0; {
+	isJump := r.isRiseLive && reading.IsLive && !r.isRelative &&
+		energyWh > r.energyWh+jumpFactor*getDeliverableWh(r.risenAt, takenAt.Add(maxLinkDelay), maxWatts)+registerErrorWh
+	switch r.unconfirmedWh, r.isJumpUnconfirmed = 0, false; {
 	case energyWh <= r.energyWh:
 		return
 	case energyWh <= r.energyWh+maxRiseWh:
 	case r.startWh == 0 && r.energyWh == 0 && energyWh > maxRiseWh+minLifetimeWh:
-		r.startWh, r.risenAt = r.registerWh, takenAt.Unix()
+		r.startWh, r.risenAt, r.isRiseLive = r.registerWh, takenAt.Unix(), reading.IsLive
 		return
-	case reading.IsOfInlet && !r.hasInletOrigin, energyWh > getDeliverableWh(r.startedAt, takenAt, maxWatts)+maxBatteryWh:
+	case reading.IsOfInlet && !r.hasInletOrigin:
+		return
+	case isJump && reading.IsFinal:
+		r.skipJump(energyWh)
+		return
+	case isJump:
+		r.unconfirmedWh, r.isJumpUnconfirmed = energyWh, true
+		return
+	case energyWh > getDeliverableWh(r.startedAt, takenAt, maxWatts)+maxBatteryWh:
 		return
 	case reading.IsFinal:
 	case r.isRateUnbounded || maxWatts == 0 || unconfirmedWh > 0 && energyWh >= unconfirmedWh:
@@ -80,7 +99,28 @@ func (r *Register) Record(reading Reading, takenAt time.Time, maxWatts uint32) {
 		r.unconfirmedWh = energyWh
 		return
 	}
-	r.energyWh, r.risenAt = energyWh, takenAt.Unix()
+	r.energyWh, r.risenAt, r.isRiseLive = energyWh, takenAt.Unix(), reading.IsLive
+}
+
+// verifyJump moves the start by a jump that registerWh confirms, and back once the register has returned to its former range.
+func (r *Register) verifyJump() {
+	switch energyWh := r.registerWh - r.startWh; {
+	case r.isJumpUnconfirmed && energyWh >= r.unconfirmedWh:
+		r.skipJump(r.unconfirmedWh)
+	case energyWh < r.energyWh-r.jumpWh/2 && energyWh+r.jumpWh >= r.energyWh:
+		r.startWh, r.jumpWh = r.startWh-r.jumpWh, 0
+	}
+}
+
+// skipJump takes the energy by the first reading after a jump. What the station has delivered since the reading before is unknown.
+func (r *Register) skipJump(energyWh float64) {
+	r.jumpWh, r.unconfirmedWh, r.hasJumped = energyWh-r.energyWh, 0, true
+	r.startWh += r.jumpWh
+}
+
+// HasJumped reports whether GetEnergyWh may be too low because of a jump.
+func (r *Register) HasJumped() bool {
+	return r.hasJumped
 }
 
 // verifyFirstValue takes the first value for a wrong sample once two successive readings above 0 are lower, and do not fall.

@@ -31,6 +31,7 @@ func TestRiseAboveThePowerOfTheStationNeedsAConfirmation(t *testing.T) {
 	}
 }
 
+// No reading is live, as in the first minutes of a connection.
 func TestKnownFaultOfALastingJumpOfTheRegister(t *testing.T) {
 	var register metering.Register
 	register.Record(metering.Reading{StartWh: new(5e6)}, startedAt, 22_000)

@@ -49,6 +49,9 @@ type Station struct {
 	hasOutputSamples, hasExactOutputSamples bool
 	// hasInstantaneousSamples is set while periodic samples show its current, and areSamplesExact if the latest is no lower bound.
 	hasInstantaneousSamples, areSamplesExact bool
+	// limitAmps is that of the accepted grant, and loweredAt the time at which one has last lowered it.
+	limitAmps int32
+	loweredAt time.Time
 	// settlingEncoding converts the samples from before settledAt, after an edit has lowered milliwatts_per_amp.
 	settlingEncoding *chargerpb.OcppEncoding
 	settledAt        time.Time
@@ -58,8 +61,12 @@ type Station struct {
 type outlet struct {
 	connector *connector.Connector
 	meter     meter
-	// hasChargedSinceMean is set if the next clock-aligned sample may include a time at which the outlet charged.
+	rotation  rotation
+	// hasChargedSinceMean is set if the next clock-aligned sample may include a time at which the outlet charged, as the first of a connection may.
 	hasChargedSinceMean bool
+	// These two are of the latest clock-aligned sample, or zero.
+	previousMeanAmps float64
+	previousMeanAt   time.Time
 	// skipsAlignedLoad is set from a periodic sample until the next clock-aligned one, at alignedLoadSkippedAt.
 	skipsAlignedLoad     bool
 	alignedLoadSkippedAt time.Time
@@ -84,7 +91,7 @@ func NewStation(config connector.Config, limits connector.Limits, source Source)
 
 func (s *Station) addOutlets() {
 	for id := int32(len(s.outlets)); id <= s.connectors.GetHighestID(); id++ {
-		s.outlets = s.storage.Append(s.outlets, outlet{connector: s.connectors.GetConnector(id)})
+		s.outlets = s.storage.Append(s.outlets, outlet{connector: s.connectors.GetConnector(id), hasChargedSinceMean: true})
 	}
 }
 

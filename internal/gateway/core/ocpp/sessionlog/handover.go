@@ -76,7 +76,8 @@ func (l *Log) RedateEarlyEvents(convert func(receivedAt, timestamp time.Time) ti
 }
 
 // ApplyHandover starts from what earlier connections have learned, and then applies the events of this one.
-func (l *Log) ApplyHandover(now time.Time, handover []*chargerpb.OcppSessionRecord) {
+// With mayBeOutdated, an unknown transaction id is more likely that of a later transaction than the charger's own for a running one.
+func (l *Log) ApplyHandover(now time.Time, handover []*chargerpb.OcppSessionRecord, mayBeOutdated bool) {
 	for _, stored := range handover {
 		var reading metering.Reading
 		if stored.IsStartSampled {
@@ -95,7 +96,7 @@ func (l *Log) ApplyHandover(now time.Time, handover []*chargerpb.OcppSessionReco
 		r.session, r.transaction = stored.Session.CloneVT(), transaction{
 			id: stored.TransactionId, digest: stored.StartDigest, earlierEnergyWh: stored.Session.GetEnergyWh(),
 			startedAt: time.UnixMicro(stored.TransactionStartedAt), isUnplugged: stored.IsUnplugged, isInterrupted: stored.IsInterrupted,
-			localID: stored.LocalTransactionId, mayHaveLocalID: stored.MayHaveLocalId, isOnlyInherited: true, doubtEndsAt: now.Add(queueTimeout),
+			localID: stored.LocalTransactionId, mayHaveLocalID: stored.MayHaveLocalId && !mayBeOutdated, isOnlyInherited: true, doubtEndsAt: now.Add(queueTimeout),
 		}
 		l.sharesMeter = l.sharesMeter || stored.SharesMeter
 		if stored.TransactionEndedAt != 0 {

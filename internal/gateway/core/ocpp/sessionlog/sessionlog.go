@@ -337,6 +337,7 @@ func (r *record) recordRegister(event *Event, maxWatts uint32) {
 	}
 	if r.isRunning() {
 		t.register.Record(reading, event.OccurredAt, maxWatts)
+		r.session.LacksFinalReading = r.session.LacksFinalReading || t.register.HasJumped()
 		if registerWh != nil {
 			r.session.EnergyWh = max(r.session.EnergyWh, t.earlierEnergyWh+int64(t.register.GetEnergyWh()))
 			r.session.SampledAt = max(r.session.SampledAt, event.OccurredAt.UnixMicro())
@@ -370,7 +371,7 @@ func (r *record) closeSession(now, leftAt time.Time) {
 	if session == nil {
 		return
 	}
-	session.LacksFinalReading = r.isRunning()
+	session.LacksFinalReading = session.LacksFinalReading || r.isRunning()
 	if t.isUnplugged && !t.isInterrupted || !t.endedAt.IsZero() && leftAt.Before(t.endedAt) {
 		leftAt = t.endedAt
 	}

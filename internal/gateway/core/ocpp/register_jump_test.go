@@ -1,0 +1,81 @@
+package ocpp_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+)
+
+// sendTransaction sends a message with the present time for each of registersWh, of which the first is the start and the last the end.
+func (r *recordingRun) sendTransaction(interval time.Duration, registersWh []int, afterMessage func(index int)) {
+	transactionID := ""
+	for index, registerWh := range registersWh {
+		r.skipTime(interval)
+		timestamp := codec.FormatTime(r.now)
+		message := modelMessage{action: "MeterValues", payload: fmt.Sprintf(`{"connectorId":1,"transactionId":%s,"meterValue":[{"timestamp":%q,"sampledValue":[{"value":"%d"}]}]}`, transactionID, timestamp, registerWh)}
+		switch index {
+		case 0:
+			message = modelMessage{action: "StartTransaction", payload: fmt.Sprintf(`{"connectorId":1,"idTag":"A","meterStart":%d,"timestamp":%q}`, registerWh, timestamp)}
+			transactionID = codec.AssignTransactionID(codec.Frame{Action: message.action, Payload: []byte(message.payload)})
+		case len(registersWh) - 1:
+			message = modelMessage{action: "StopTransaction", payload: fmt.Sprintf(`{"transactionId":%s,"meterStop":%d,"reason":"EVDisconnected","timestamp":%q}`, transactionID, registerWh, timestamp)}
+		}
+		r.sendMessage(message)
+		afterMessage(index)
+	}
+	r.sendStatus("Available", "")
+}
+
+func TestJumpOfARegisterIsNoEnergyAndLeavesTheSessionIncomplete(t *testing.T) {
+	for name, test := range map[string]struct {
+		risesWh      []int
+		expectedWh   int64
+		isIncomplete bool
+	}{
+		"lasting jump":          {[]int{0, 300, 50_600, 50_900, 51_200}, 900, true},
+		"jump above 1 MWh":      {[]int{0, 300, 2_000_600, 2_000_900, 2_001_200}, 900, true},
+		"jump of the end":       {[]int{0, 300, 600, 50_900}, 600, true},
+		"two jumps":             {[]int{0, 300, 50_600, 90_900, 91_200, 91_500}, 900, true},
+		"jump that is undone":   {[]int{0, 300, 50_600, 50_900, 1200, 1500}, 1500, true},
+		"one wrong sample":      {[]int{0, 300, 50_600, 900, 1200}, 1200, false},
+		"three times the power": {[]int{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 11_000}, 11_000, false},
+	} {
+		for _, startWh := range []int{0, 1000, lifetimeWh} {
+			r := newRecordingRun(t, codec.Version16, 1)
+			r.skipTime(3 * time.Minute)
+			var registersWh []int
+			for _, riseWh := range test.risesWh {
+				registersWh = append(registersWh, startWh+riseWh)
+			}
+			r.sendTransaction(time.Minute, registersWh, func(index int) {
+				if name == "lasting jump" && index == 3 {
+					running, _ := r.readRecords()
+					require.False(t, running[0].LacksFinalReading, "a running session is not incomplete")
+					r.reconnect()
+				}
+			})
+			sessions, depotWh := r.readRecords()
+			require.Len(t, sessions, 1, name)
+			require.Equal(t, test.expectedWh, sessions[0].Amount.GetEnergyWh(), "%s, start of %d Wh", name, startWh)
+			require.Equal(t, test.expectedWh, depotWh, name)
+			require.Equal(t, test.isIncomplete, sessions[0].LacksFinalReading, name)
+		}
+	}
+}
+
+// A charger without a clock dates each queued message when it sends it.
+func TestEnergyFromTheQueueOfAChargerWithoutAClockIsNoJump(t *testing.T) {
+	registersWh := []int{lifetimeWh}
+	for range 200 {
+		registersWh = append(registersWh, registersWh[len(registersWh)-1]+map[bool]int{false: 300, true: 20_000}[len(registersWh)%20 == 0])
+	}
+	r := newRecordingRun(t, codec.Version16, 1)
+	r.sendTransaction(time.Second, registersWh, func(int) {})
+	sessions, _ := r.readRecords()
+	require.EqualValues(t, registersWh[200]-lifetimeWh, sessions[0].Amount.GetEnergyWh())
+	require.False(t, sessions[0].LacksFinalReading)
+}

@@ -1,0 +1,57 @@
+package ocpp_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+)
+
+// Each vehicle draws 16 A on the phases that its samples name.
+func TestCurrentsOfConnectorsAreAddedByThePhasesOfTheSupply(t *testing.T) {
+	for _, test := range []struct {
+		// rotations has those of connectors 1 and 2, and phases the loaded ones in their samples.
+		rotations, phases        [2]string
+		phaseCount, expectedAmps int32
+	}{
+		{[2]string{"RST", "STR"}, [2]string{"1", "1"}, 3, 16},
+		{[2]string{"STR", "TRS"}, [2]string{"1", "1"}, 3, 16},
+		{[2]string{"RST", "TRS"}, [2]string{"12", "1"}, 3, 16},
+		{[2]string{"RST", "STR"}, [2]string{"12", "1"}, 3, 32},
+		{[2]string{"RST", "STR"}, [2]string{"123", "123"}, 3, 32},
+		{[2]string{"STR", "SRT"}, [2]string{"1", "1"}, 3, 32},
+		{[2]string{"RST", "RST"}, [2]string{"1", "1"}, 3, 32},
+		{[2]string{"Unknown", "STR"}, [2]string{"1", "1"}, 3, 32},
+		{[2]string{"RST", "SSS"}, [2]string{"1", "1"}, 3, 32},
+		{[2]string{"RST", "STR"}, [2]string{"1", "1"}, 1, 32},
+		// These samples name the phases of the supply.
+		{[2]string{"RST", "SRT"}, [2]string{"1", "2"}, 3, 16},
+		{[2]string{"RST", "STR"}, [2]string{"12", "2"}, 3, 32},
+	} {
+		forEachVersion(t, func(t *testing.T, version codec.Version) {
+			h := newScriptedHarness(t, version)
+			h.encoding.ConnectorCount, h.encoding.PhaseCount = 2, test.phaseCount
+			h.charger.Config.ReportedSettings = map[string]string{"ConnectorPhaseRotation": fmt.Sprintf("0.RST, 1.%s, 2.%s, 99.RST", test.rotations[0], test.rotations[1])}
+			h.interceptCall = func(call codec.Frame) string {
+				for index, rotation := range test.rotations {
+					if payload := string(call.Payload); strings.Contains(payload, `"PhaseRotation"`) && strings.Contains(payload, fmt.Sprintf(`"evse":{"id":%d}`, index+1)) {
+						return fmt.Sprintf(`{"getVariableResult":[{"attributeStatus":"Accepted","attributeValue":%q}]}`, rotation)
+					}
+				}
+				return ""
+			}
+			h.sendGrant(20, 20)
+			for index, phases := range test.phases {
+				var samples []string
+				for _, phase := range phases {
+					samples = append(samples, fmt.Sprintf(`{"measurand":"Current.Import","phase":"L%c","value":"16"}`, phase))
+				}
+				h.receiveSamples(index+1, strings.Join(samples, ","))
+			}
+			require.Equal(t, test.expectedAmps, h.status.Ocpp.GetMeasuredAmps(), test)
+		})
+	}
+}
