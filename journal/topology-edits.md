@@ -44,7 +44,7 @@ a fixed load only once it is unresponsive, so a healthy edit withholds increases
 | Identify a circuit by its id and one kept charger, ignoring ancestors | Cheaper for a renamed root, but unsound: merge a child into its parent and keep the child's id, and a removed charger on the parent counts on the root only. |
 | Refuse edits while a charger is unreachable | The store learns that late, and a dead charger would block the depot's edits. |
 | Start moved chargers only after all others have drained | One dead charger stops a whole renamed depot. |
-| Rename without a drain | Not built. A rename therefore stops the vehicles below it for a round trip, as before. |
+| Rename without a drain | [Built later](bugs/rename-stops-vehicles.md), for the chargers that answer and an edit that changes nothing else about their circuits. |
 
 The price of the chosen rule: after a root is renamed, a cut-off charger counts on every circuit. And the undrained
 chargers of a removed depot count in a depot that is created later, until they are isolated. Pairs of charger and circuit

@@ -8,13 +8,11 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
 )
 
-func TestRenamingACircuitStopsNoVehicle(t *testing.T) {
+func TestRenamingACircuitBesideANewChargerStopsNoVehicle(t *testing.T) {
 	f := newFallbackFreeFixture(t, 64, 0, 32)
-	f.depot = f.depot.CloneVT()
-	f.depot.Circuits[0].Id, f.depot.Chargers[0].Circuit = "transformer", "transformer"
-	f.clearLogs()
-	f.putTopology()
-	f.run(3 * time.Second)
+	f.renameMainCircuit(func(depot *wire.Depot) {
+		depot.Chargers = append(depot.Chargers, &wire.Charger{Id: "new", Circuit: "transformer", MinAmps: 6, MaxAmps: 32, PhaseMask: 7})
+	})
 	f.requireLimits(32)
 	expectFault(t, f.hasStopped("a"), "the vehicle stops while its charger drains")
 }

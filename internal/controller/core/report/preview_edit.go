@@ -28,13 +28,14 @@ func (s *Snapshot) PreviewEdit(config *wire.Depot, wide *policy.WideRules) (chan
 	before, after := allocation.NewPlanner(s.Layout, s.DemandModel.Demands, s.IsFast), allocation.NewPlanner(edited, demands, isFast)
 	before.Allocate(s.Policy.Limits.Clone(), slices.Clone(s.Loads))
 	after.Allocate(&s.buildEditedPolicy(edited, wide.Select(config.Labels, config.TimeZone)).Limits, loads)
+	isRename := describeWiring(edited).OnlyRenamesCircuitsOf(describeWiring(s.Layout))
 	for previous := range s.Layout.Chargers {
 		old := &s.Layout.Chargers[previous]
 		change := &wire.TargetChange{DepotId: config.Id, ChargerId: old.ID, OldTargetAmps: int32(s.Chargers[previous].TargetAmps), Plugged: true}
 		index, exists := edited.FindCharger(old.ID)
 		if exists = exists && !edited.Chargers[index].Draining; exists {
 			change.NewTargetAmps = int32(after.Targets[index])
-			change.IsPausedFirst = change.NewTargetAmps > 0 && !s.hasSameWiring(old, edited, &edited.Chargers[index])
+			change.IsPausedFirst = change.NewTargetAmps > 0 && (!isRename || s.Loads[previous].Condition == allocation.Silent) && !s.hasSameWiring(old, edited, &edited.Chargers[index])
 		}
 		isStopped := !exists || change.NewTargetAmps == 0 && before.Targets[previous] > 0
 		if s.Chargers[previous].Demand.MaxAmps > 0 && change.OldTargetAmps > 0 && (isStopped || change.IsPausedFirst) {
@@ -49,6 +50,23 @@ func listCircuitIDs(depot *layout.Layout, charger *layout.Charger) (ids []string
 		ids = append(ids, depot.Circuits[circuit].ID)
 	}
 	return ids
+}
+
+// circuitValues has those values of a circuit that a layout keeps.
+type circuitValues [6]unit.Amps
+
+func describeWiring(depot *layout.Layout) topology.Wiring[circuitValues] {
+	wiring := topology.Wiring[circuitValues]{Circuits: map[string]circuitValues{}, Connections: map[string]topology.Connection{}}
+	for index, c := range depot.Circuits {
+		offlineAmps := depot.OfflineLimits.Get(depot.GetFirstCounter(index))
+		wiring.Circuits[c.ID] = circuitValues{c.RatingAmps, c.MaxBaseLoadAmps, c.MaxExportAmps, c.MaxOverloadedAmps, c.WorstCaseRatingAmps, offlineAmps}
+	}
+	for index := range depot.Chargers {
+		if c := &depot.Chargers[index]; !c.Draining {
+			wiring.Connections[c.ID] = topology.Connection{CircuitPath: listCircuitIDs(depot, c), PhaseMask: c.PhaseMask, Protocol: string(c.Protocol)}
+		}
+	}
+	return wiring
 }
 
 func (s *Snapshot) hasSameWiring(old *layout.Charger, edited *layout.Layout, next *layout.Charger) bool {

@@ -143,12 +143,16 @@ func (l *Layout) addAncestors(set map[string]bool, circuitIDs ...string) {
 }
 
 func (d *displacer) displaceWithinDepot(edit *DepotEdit) *wire.Refusal {
-	layout := edit.Layout
+	layout, isRename := edit.Layout, d.fleet.onlyRenamesCircuits(edit)
 	// The depot's id may now denote another site, as when two depots swap their ids.
 	hasLostAllChargers := d.isUnidentified(edit) && len(edit.OldChargers) > 0 && !d.fleet.IsReplaying(migrate.DepotIDDenotesOneSite)
 	for index := range layout.Slots {
 		slot := &layout.Slots[index]
 		chargerID := slot.GetChargerID()
+		if isRename && !slot.IsDraining && layout.Depot.Records[index].HasAnswered() {
+			slot.CircuitPath = layout.CircuitPaths[edit.NewChargers[chargerID].Circuit]
+			continue
+		}
 		isInPlace := edit.KeepsPath(chargerID) && layout.IsConfiguredAt(edit.NewChargers[chargerID], slot)
 		if isInPlace || layout.Depot.Records[index].IsDrained() && !d.fleet.WaitsForHomeSlot(slot.IsForeign) {
 			continue

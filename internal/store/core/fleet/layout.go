@@ -218,8 +218,8 @@ type ConfigSummary struct {
 }
 
 // HasSite reports whether the depot is configured with a site node. s may be nil.
-func (s *ConfigSummary) HasSite() bool {
-	return s != nil && s.hasSite
+func (c *ConfigSummary) HasSite() bool {
+	return c != nil && c.hasSite
 }
 
 // SummarizeConfig returns nil for a nil config.

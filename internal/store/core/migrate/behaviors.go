@@ -139,6 +139,8 @@ const (
 	SimilarVehicleIDs = Behavior(Version5)
 	// UnpairedRenames compares a renamed circuit in only some of its fields, and recognizes a removed depot only by its ids.
 	UnpairedRenames = Behavior(Version5)
+	// RenamedCircuitsDrain drains even the responsive chargers below a circuit that gets another id, and keeps all its values and chargers.
+	RenamedCircuitsDrain = Behavior(Version5)
 	// EqualControllerShares knows neither ACTION_SET_SHARE nor idle_percents, so each controller has the same share of the depots.
 	EqualControllerShares = Behavior(Version5)
 	// EditsRepeatRules sends all rules and planning items of a depot again with each edit.

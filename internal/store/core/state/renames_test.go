@@ -203,3 +203,17 @@ func TestBaseLoadLeavesNoPanelUnlessConfirmed(t *testing.T) {
 	write.GetTopology().PutDepots[0].Circuits[2].MaxBaseLoadAmps++
 	h.requireRefused(write, wire.Refusal_CODE_CONFLICT, "max_base_load_amps")
 }
+
+func TestResponsiveChargerDrainsFromARenamedCircuitOnlyInTheLogOfAnEarlierRelease(t *testing.T) {
+	for _, isEarlierRelease := range []bool{false, true} {
+		h := newHarness(t)
+		h.connectController("a", 1)
+		h.requireSaved(parseChange("n r/x:a"))
+		h.writeRecord("n", "a", &wire.ChargerRecord{LimitCeilingAmps: 32, DeviceId: []byte("device"), Responsive: true})
+		if isEarlierRelease {
+			h.downgradeToVersion5()
+		}
+		h.requireSaved(parseChange("n r/y:a"))
+		assert.Equal(t, isEarlierRelease, len(h.getDepot("n").listDrainingIDs()) > 0)
+	}
+}

@@ -1,0 +1,39 @@
+package topology
+
+import (
+	"maps"
+	"slices"
+)
+
+// Wiring is one description of a depot. V holds all values of a circuit but its id and its parent.
+type Wiring[V comparable] struct {
+	Circuits map[string]V
+	// Connections is indexed by charger id.
+	Connections map[string]Connection
+}
+
+// Connection is how a charger is wired and controlled.
+type Connection struct {
+	// CircuitPath has the ids of its circuit and that circuit's ancestors.
+	CircuitPath []string
+	PhaseMask   uint32
+	Protocol    string
+}
+
+// OnlyRenamesCircuitsOf reports whether w has the chargers of previous on circuits that differ at most in their ids, and reuses no id.
+// Even if a new id denotes another fuse, its chargers together then fit the former one too (S13).
+func (w Wiring[V]) OnlyRenamesCircuitsOf(previous Wiring[V]) bool {
+	newIDs, oldIDs := map[string]string{}, map[string]string{}
+	isRename := func(oldID, newID string) bool {
+		if pairedID, isPaired := newIDs[oldID]; isPaired || oldIDs[newID] != "" {
+			return pairedID == newID
+		}
+		newIDs[oldID], oldIDs[newID] = newID, oldID
+		_, isOldIDKept := w.Circuits[oldID]
+		_, isNewIDReused := previous.Circuits[newID]
+		return oldID == newID || !isOldIDKept && !isNewIDReused && previous.Circuits[oldID] == w.Circuits[newID]
+	}
+	return maps.EqualFunc(previous.Connections, w.Connections, func(before, after Connection) bool {
+		return before.PhaseMask == after.PhaseMask && before.Protocol == after.Protocol && slices.EqualFunc(before.CircuitPath, after.CircuitPath, isRename)
+	})
+}

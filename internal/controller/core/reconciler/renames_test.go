@@ -1,0 +1,49 @@
+package reconciler_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
+)
+
+// renameMainCircuit returns the number of vehicles that the preview of that edit has named.
+func (f *fixture) renameMainCircuit(change func(*wire.Depot)) (previewedCount int) {
+	f.depot = f.depot.CloneVT()
+	f.depot.Circuits[0].Id = "transformer"
+	for _, charger := range f.depot.Chargers {
+		charger.Circuit = "transformer"
+	}
+	change(f.depot)
+	previewedCount = len(f.owner.Snapshot(f.now).PreviewEdit(f.depot, &policy.WideRules{}))
+	f.clearLogs()
+	f.putTopology()
+	f.run(3 * time.Second)
+	return previewedCount
+}
+
+func TestRenamingACircuitStopsNoVehicle(t *testing.T) {
+	f := newFallbackFreeFixture(t, 40, 0, 32, 32)
+	require.Zero(t, f.renameMainCircuit(func(*wire.Depot) {}))
+	require.Equal(t, []int32{20}, f.devices["a"].limits)
+	require.Equal(t, []int32{20}, f.devices["b"].limits)
+}
+
+func TestOnlyASilentChargerDrainsFromARenamedCircuit(t *testing.T) {
+	f := newFallbackFreeFixture(t, 40, 0, 32, 32)
+	f.setCutOff("b", true)
+	f.run(10 * time.Second)
+	require.Equal(t, 1, f.renameMainCircuit(func(*wire.Depot) {}))
+	require.Equal(t, []int32{20}, f.devices["a"].limits)
+	require.True(t, f.getReport("b").Draining)
+}
+
+func TestChargersDrainFromACircuitThatIsReplacedByALargerOne(t *testing.T) {
+	f := newFallbackFreeFixture(t, 40, 0, 32, 32)
+	require.Equal(t, 2, f.renameMainCircuit(func(depot *wire.Depot) { depot.Circuits[0].RatingAmps = 64 }))
+	require.True(t, f.hasStopped("a"))
+	f.requireLimits(32, 32)
+}
