@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -32,6 +33,7 @@ type disk struct {
 	config        Config
 	reportFailure func(error)
 
+	// database is nil until the first change, since opening it for writing needs free space.
 	database *pebble.DB
 	// restoredNumbers are those of the entries before the index 0.
 	restoredNumbers []uint64
@@ -57,33 +59,44 @@ func (d *disk) open() ([]backlog.Entry, error) {
 	return d.readDatabase()
 }
 
-func (d *disk) readDatabase() (entries []backlog.Entry, err error) {
+func (d *disk) openDatabase(isReadOnly bool) (*pebble.DB, error) {
 	options := pebbleguard.NewOptions(d.config.FileSystem, d.config.Logger, d.reportFailure)
-	options.CacheSize, options.MemTableSize = cacheBytes, memTableBytes
+	options.CacheSize, options.MemTableSize, options.ReadOnly = cacheBytes, memTableBytes, isReadOnly
 	options.EventListener = &pebble.EventListener{
 		// Pebble repeats a failed flush at once.
 		BackgroundError: func(err error) { d.reportFailure(err); time.Sleep(retryInterval) },
 		// The default ends the process. The read returns the error too.
 		DataCorruption: func(pebble.DataCorruptionInfo) {},
 	}
-	if d.database, err = pebble.Open(d.config.Directory, options); err != nil {
+	return pebble.Open(d.config.Directory, options)
+}
+
+// readDatabase writes nothing, so it also works on a full disk.
+func (d *disk) readDatabase() (entries []backlog.Entry, err error) {
+	d.restoredNumbers, d.inheritedState = nil, nil
+	if _, err := d.config.FileSystem.Stat(d.config.Directory); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	database, err := d.openDatabase(true)
+	if errors.Is(err, pebble.ErrDBDoesNotExist) {
+		return nil, nil
+	} else if err != nil {
 		return nil, err
 	}
-	if entries, err = d.readEntries(); err != nil {
-		d.close()
+	defer database.Close()
+	if entries, err = d.readEntries(database); err != nil {
 		return nil, err
 	}
 	d.firstIndex = -int64(len(entries))
 	return entries, nil
 }
 
-func (d *disk) readEntries() (entries []backlog.Entry, err error) {
-	iterator, err := d.database.NewIter(nil)
+func (d *disk) readEntries(database *pebble.DB) (entries []backlog.Entry, err error) {
+	iterator, err := database.NewIter(nil)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, iterator.Close()) }()
-	d.restoredNumbers, d.inheritedState = nil, nil
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
 		key := iterator.Key()
 		value, err := iterator.ValueAndErr()
@@ -122,12 +135,17 @@ func (d *disk) applyChange(change backlog.Change) error {
 	if deletedEnd <= d.firstIndex && len(change.Added) == 0 && change.State == nil {
 		return nil
 	}
-	if usage, err := d.config.FileSystem.GetDiskUsage(d.config.Directory); err == nil && usage.AvailBytes < minFreeBytes {
+	if usage, err := d.config.FileSystem.GetDiskUsage(d.config.FileSystem.PathDir(d.config.Directory)); err == nil && usage.AvailBytes < minFreeBytes {
 		return fmt.Errorf("it has %d MiB free, and needs %d MiB", usage.AvailBytes>>20, minFreeBytes>>20)
+	}
+	var err error
+	if d.database == nil {
+		if d.database, err = d.openDatabase(false); err != nil {
+			return err
+		}
 	}
 	batch := d.database.NewBatch()
 	defer batch.Close()
-	var err error
 	if deletedEnd > d.firstIndex {
 		err = batch.DeleteRange(d.buildKey(d.firstIndex), d.buildKey(deletedEnd), nil)
 	}
@@ -152,5 +170,7 @@ func (d *disk) applyChange(change backlog.Change) error {
 }
 
 func (d *disk) close() {
-	_ = d.database.Close() // Each change has been flushed.
+	if d.database != nil {
+		_ = d.database.Close() // Each change has been flushed.
+	}
 }

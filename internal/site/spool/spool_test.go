@@ -213,3 +213,43 @@ func TestReportingStateOutlastsItsReports(t *testing.T) {
 		stopSpool(s)
 	}
 }
+
+func TestStartOnAFullDiskSendsTheSpool(t *testing.T) {
+	t.Parallel()
+	for _, savedInstances := range [][]uint64{nil, {1, 2}} {
+		memory := vfs.NewMem()
+		if savedInstances != nil {
+			earlier, _ := openSpool(memory, "spool", false)
+			for _, instance := range savedInstances {
+				reportEvent(t, earlier, instance)
+			}
+			waitUntilSaved(t, earlier)
+			stopSpool(earlier)
+		}
+		var isFull atomic.Bool
+		isFull.Store(true)
+		memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, UsedBytes: 1 << 30})
+		s, store := openSpool(errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isFull.Load() && operation.Kind == errorfs.OpFileWrite {
+				return syscall.ENOSPC
+			}
+			return nil
+		})), "spool", true)
+		reportEvent(t, s, 3)
+		select {
+		case <-s.restored:
+		case <-time.After(restoreTimeout / 2):
+			require.FailNow(t, "the spool has not been read")
+		}
+		waitUntil(t, func() bool { return s.getUsage().SizeBytes == 0 })
+		assert.Equal(t, append(savedInstances, 3), store.listInstances())
+
+		store.isOnline.Store(false)
+		reportEvent(t, s, 4)
+		isFull.Store(false)
+		memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30})
+		waitUntilSaved(t, s)
+		stopSpool(s)
+		assert.Equal(t, []uint64{4}, replaySpool(memory, "spool"))
+	}
+}
