@@ -119,6 +119,9 @@ func (o *upstreamOptions) load(localNode *node.Node) (*ocppserver.Upstream, erro
 	if err != nil {
 		return nil, fmt.Errorf("--csms: %w", err)
 	}
+	if localNode.Credentials.Role == pki.RoleSite {
+		upstream.ShareUplink()
+	}
 	upstream.Policy = o.policy
 	upstream.Passwords, err = openPasswordFile("--csms-passwords", o.passwordsPath, passwordfile.OpenPlain)
 	return upstream, err

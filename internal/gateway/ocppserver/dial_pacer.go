@@ -3,6 +3,7 @@ package ocppserver
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	outageFailureCount = 16
 	// minUrgentDialInterval allows a failing CSMS three early dials for an Authorize, before the gateway gives that up.
 	minUrgentDialInterval = 8 * time.Second
+	// maxUplinkDialCount bounds the handshakes that queue ahead of a safety cut on a site's uplink. Each has about 4 KB.
+	maxUplinkDialCount = 3
 )
 
 // dialPacer spaces the repeated dials of all chargers. A CSMS that fails ends their connections at once, and
@@ -27,6 +30,13 @@ type dialPacer struct {
 	turn chan struct{}
 	// failureCount is the number of dials since the CSMS has last answered one.
 	failureCount atomic.Int64
+	// maxDialCount, unless it is 0, withholds the next turn while that many dials are in progress.
+	maxDialCount int
+
+	mutex     sync.Mutex
+	dialCount int
+	// isTurnDue is set while only dialCount withholds the next turn.
+	isTurnDue bool
 }
 
 func newDialPacer() *dialPacer {
@@ -41,11 +51,27 @@ func (p *dialPacer) waitForTurn(ctx context.Context, policy *batching.Policy, ur
 		if p.failureCount.Load() >= outageFailureCount {
 			interval = probeInterval
 		}
-		time.AfterFunc(interval, func() { <-p.turn })
+		time.AfterFunc(interval, func() { p.update(func() { p.isTurnDue = true }) })
 	case <-urgentSignal:
 	case <-ctx.Done():
 	}
 	return ctx.Err() == nil
+}
+
+// beginDial counts any dial as in progress until endDial is called.
+func (p *dialPacer) beginDial() (endDial func()) {
+	p.update(func() { p.dialCount++ })
+	return func() { p.update(func() { p.dialCount-- }) }
+}
+
+// update runs change under the mutex, and then passes the turn on if nothing withholds it.
+func (p *dialPacer) update(change func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if change(); p.isTurnDue && (p.maxDialCount == 0 || p.dialCount < p.maxDialCount) {
+		p.isTurnDue = false
+		<-p.turn
+	}
 }
 
 // recordDial takes the result of any dial. A refusal concerns one charger, and shows that the CSMS is up.

@@ -86,3 +86,23 @@ func TestUrgentSignalEndsABackoffAtMostOnceInAnInterval(t *testing.T) {
 		}
 	})
 }
+
+func TestRedialsOverASlowUplinkWaitForEarlierOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const relayCount, dialDuration = 150, 200 * time.Millisecond
+		pacer, policy := newDialPacer(), batching.NewPolicy(0)
+		pacer.maxDialCount = maxUplinkDialCount
+		var relays sync.WaitGroup
+		startTime := time.Now()
+		for range relayCount {
+			relays.Go(func() {
+				pacer.waitForTurn(t.Context(), policy, nil)
+				defer pacer.beginDial()()
+				time.Sleep(dialDuration)
+			})
+		}
+		relays.Wait()
+		require.InDelta(t, relayCount*dialDuration/maxUplinkDialCount, time.Since(startTime), float64(dialDuration))
+		time.Sleep(minRedialInterval)
+	})
+}

@@ -60,7 +60,13 @@ func NewUpstream(baseURL string, tlsConfig *tls.Config) (*Upstream, error) {
 	return &Upstream{url: strings.TrimSuffix(baseURL, "/"), client: wsconn.NewClient(tlsConfig), pacer: newDialPacer(), logLimiter: rate.Sometimes{Interval: upstreamLogInterval}}, nil
 }
 
+// ShareUplink limits the repeated dials in progress, because they cross the link on which a site gets its cuts. It must precede all dials.
+func (u *Upstream) ShareUplink() {
+	u.pacer.maxDialCount = maxUplinkDialCount
+}
+
 func (u *Upstream) dial(ctx context.Context, chargerID string, versions []string) (*upstreamSocket, error) {
+	defer u.pacer.beginDial()()
 	ctx, cancel := context.WithTimeout(ctx, upstreamDialTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, u.url+"/"+url.PathEscape(chargerID), nil)
