@@ -76,8 +76,8 @@ func stopSpool(s *Spool) {
 }
 
 // replaySpool returns what a new process sends.
-func replaySpool(fileSystem vfs.FS, directory string) []uint64 {
-	s, store := openSpool(fileSystem, directory, true)
+func replaySpool(fileSystem vfs.FS) []uint64 {
+	s, store := openSpool(fileSystem, "spool", true)
 	<-s.restored
 	for s.getUsage().SizeBytes > 0 {
 		time.Sleep(time.Millisecond)
@@ -99,7 +99,7 @@ func TestReportsOfEarlierProcessesGoFirstAndOnce(t *testing.T) {
 	waitUntil(t, func() bool { return len(store.listInstances()) == 3 })
 	s.Close()
 	assert.Equal(t, []uint64{1, 2, 3}, store.listInstances())
-	assert.Empty(t, replaySpool(fileSystem, "spool"))
+	assert.Empty(t, replaySpool(fileSystem))
 }
 
 // The power fails before each write, and keeps a random half of the blocks and names that are not synced.
@@ -130,7 +130,7 @@ func TestTornWritesKeepEverySavedReport(t *testing.T) {
 	stopSpool(s)
 	require.Greater(t, len(crashes), 2*len(instances))
 	for _, crashed := range crashes {
-		actual := replaySpool(crashed.disk, "spool")
+		actual := replaySpool(crashed.disk)
 		require.GreaterOrEqual(t, uint64(len(actual)), crashed.savedCount)
 		require.True(t, slices.Equal(instances[:len(actual)], actual), actual)
 	}
@@ -168,7 +168,7 @@ func TestFailingDiskDelaysNoReport(t *testing.T) {
 			close(repaired)
 			waitUntilSaved(t, s)
 			stopSpool(s)
-			assert.Equal(t, []uint64{3}, replaySpool(memory, "spool"))
+			assert.Equal(t, []uint64{3}, replaySpool(memory))
 		})
 	}
 }
@@ -250,6 +250,6 @@ func TestStartOnAFullDiskSendsTheSpool(t *testing.T) {
 		memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30})
 		waitUntilSaved(t, s)
 		stopSpool(s)
-		assert.Equal(t, []uint64{4}, replaySpool(memory, "spool"))
+		assert.Equal(t, []uint64{4}, replaySpool(memory))
 	}
 }
