@@ -185,12 +185,28 @@ func (p *priceParser) addRow(r row) {
 			r.addError(endTextColumn, err.Error())
 		}
 	}
+	if endText == "" && endOfDayPattern.MatchString(startText) && p.omitsFirstInterval(price.StartTime) {
+		r.addError(p.startColumn, "ends a day whose first time is not 00:00, so the times may be the ends of their prices; list each start, from 00:00, or add the column end")
+	}
 	if previous.EndTime.IsZero() || p.isClockChangeAt(price.StartTime, previous.EndTime) {
 		previous.EndTime = price.StartTime
 	} else if price.StartTime.Before(previous.EndTime) {
 		r.addError(p.startColumn, "is before the end of the previous row")
 	}
 	p.sheet.Prices = append(p.sheet.Prices, price)
+}
+
+// endOfDayPattern matches a cell that ends with the hour 24.
+var endOfDayPattern = regexp.MustCompile(`(?:^|[\pZT])24(?:[:.]00){0,2}$`)
+
+// omitsFirstInterval reports whether the sheet begins one interval after a midnight. nextStart follows its latest price.
+func (p *priceParser) omitsFirstInterval(nextStart time.Time) bool {
+	prices := p.sheet.Prices
+	if len(prices) == 0 {
+		return false
+	}
+	hour, minute, _ := prices[0].StartTime.Add(prices[len(prices)-1].StartTime.Sub(nextStart)).In(p.location).Clock()
+	return hour == 0 && minute == 0
 }
 
 // isClockChangeAt reports whether the clocks go back at start from the reading that they have at end.
