@@ -23,9 +23,11 @@ func (t *leaderTerm) buildSiteContactEntry(sites *siteTable, now time.Time) *wir
 		contact := &wire.SiteContact{DepotId: depot.ID, Epoch: depot.Delegation.Epoch}
 		switch isSilent, hasOutage := silence >= wire.SiteSilenceTimeout, depot.Delegation.Outage != nil; {
 		case isSilent && !hasOutage:
+			// The report's MaxAmps is the higher while the site cannot lower a charger, as one that is cut off at a high fallback.
+			offline := sites.findReport(depot).GetSummary().GetOffline()
 			contact.Outage = &wire.SiteOutage{
 				SinceUnixMicros: t.proposer.readClock().Add(-silence).UnixMicro(),
-				MaxAmps:         sites.findReport(depot).GetSummary().GetOffline().GetLimitAmps(),
+				MaxAmps:         max(offline.GetLimitAmps(), offline.GetMaxAmps()),
 			}
 		case isSilent || !hasOutage || !isHeard:
 			continue

@@ -1,31 +1,11 @@
 package simulation
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
-	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
-
-// After a closure, a silent charger counts at the max_amps of its delegated record, for which the total has no room.
-func TestKnownFaultOfASilentChargerAfterAClosure(t *testing.T) {
-	for _, seed := range []uint64{770000125, 771000508} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			options := testOptions["TestSiteTotalSchedules"]
-			options.Seed = seed
-			var failure error
-			if _, violation := Run(options); violation != nil {
-				require.Equal(t, PropertyNoStop, violation.Property, "%v", violation)
-				failure = violation
-			}
-			knownbug.ExpectFailure(t, "silent charger after a closure", "stops its vehicle", failure)
-		})
-	}
-}
 
 // The first depot's cap is deleted just before a total that cuts the slow chargers of the second.
 func TestKnownFaultOfAnIncreaseUnderANewTotal(t *testing.T) {

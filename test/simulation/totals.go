@@ -289,6 +289,9 @@ func (w *world) findTotalMismatch() string {
 	if len(w.oracle.totals) == 0 {
 		return ""
 	}
+	if mismatch := w.findNeedlessPauseUnderTotals(); mismatch != "" {
+		return mismatch
+	}
 	baseLoad := w.computeWorstCaseBaseLoad()
 	var demands circuitAmps
 	allowed := w.site.computeLimits(&w.site.wiring, w.listActiveRules(), baseLoad, baseLoad)

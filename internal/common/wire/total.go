@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
@@ -41,7 +42,7 @@ func (b *Budget) BuildRule(total *Rule) *Rule {
 	return &Rule{
 		Id: GetBudgetID(total.Id), Version: b.Version, Tier: tier, Scope: &Scope{Depot: b.DepotId}, MaxAmps: new(b.Amps),
 		StartUnixMicros: total.StartUnixMicros, EndUnixMicros: total.EndUnixMicros, Daily: total.Daily,
-		FitsMinimums: b.FitsMinimums, AvailableAmps: b.AvailableAmps, UndeferredAmps: b.UndeferredAmps,
+		FitsMinimums: b.FitsMinimums, AvailableAmps: b.AvailableAmps, UndeferredAmps: b.UndeferredAmps, KeptAmps: b.KeptAmps,
 	}
 }
 
@@ -70,4 +71,34 @@ func (d *DepotDemand) AddVehicle(startAmps int32, sessionEnergyWh int64) {
 	}
 	d.LowestStartAmps, d.HighestStartAmps = min(d.LowestStartAmps, startAmps), max(d.HighestStartAmps, startAmps)
 	d.LowestEnergyStep = min(d.LowestEnergyStep, energyStep)
+}
+
+// admissionMaskBits is the width of the mask in each of an AdmissionOrder's vehicles.
+const admissionMaskBits = 3
+
+// AddVehicle appends a vehicle that is admitted after the others. phaseMask selects entries of FixedAmps.
+func (o *AdmissionOrder) AddVehicle(startAmps int32, phaseMask uint32) {
+	o.Vehicles = append(o.Vehicles, uint32(startAmps)<<admissionMaskBits|phaseMask)
+}
+
+// SumAdmittedAmps returns the lowest budget that admits the same vehicles as budgetAmps. The allocator skips a vehicle that does not fit.
+func (o *AdmissionOrder) SumAdmittedAmps(budgetAmps int32) int32 {
+	var sums [admissionMaskBits]int64
+	for phase, amps := range o.FixedAmps[:min(len(o.FixedAmps), len(sums))] {
+		sums[phase] = int64(amps)
+	}
+	usedAmps := min(slices.Max(sums[:]), int64(budgetAmps))
+	for _, vehicle := range o.Vehicles {
+		raised, highestAmps := sums, usedAmps
+		for phase := range raised {
+			if vehicle>>phase&1 != 0 {
+				raised[phase] += int64(vehicle >> admissionMaskBits)
+				highestAmps = max(highestAmps, raised[phase])
+			}
+		}
+		if highestAmps <= int64(budgetAmps) {
+			sums, usedAmps = raised, highestAmps
+		}
+	}
+	return int32(usedAmps)
 }

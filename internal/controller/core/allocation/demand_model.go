@@ -143,7 +143,29 @@ func (m DemandModel) computeDemandUnder(scratch *allocator.Allocator, limits *po
 			demand.LowestBudgetAmps = max(demand.LowestBudgetAmps, int32(fixedAmps)+demand.MinimumAmps)
 		}
 	}
+	if demand.LowestStartAmps != demand.HighestStartAmps {
+		demand.AdmissionOrder = m.buildAdmissionOrder(scratch, limits.BaseLoad, minimums)
+	}
 	return demand
+}
+
+// buildAdmissionOrder lists the vehicles that have minimums. scratch has just allocated them.
+func (m DemandModel) buildAdmissionOrder(scratch *allocator.Allocator, baseLoad layout.Counters, minimums []unit.Amps) *wire.AdmissionOrder {
+	order := &wire.AdmissionOrder{}
+	for _, amps := range m.SumPhases(baseLoad, func(index int) unit.Amps { return m.Loads[index].FixedAmps }) {
+		order.FixedAmps = append(order.FixedAmps, int32(amps))
+	}
+	for index := range scratch.IterateLastToFirst {
+		if config := &m.Layout.Chargers[index]; minimums[index] > 0 {
+			phaseMask := config.PhaseMask
+			if len(order.FixedAmps) == 1 {
+				phaseMask = 1
+			}
+			order.AddVehicle(int32(m.Demands[index].GetLowerAmps(config.MinAmps)), phaseMask)
+		}
+	}
+	slices.Reverse(order.Vehicles)
+	return order
 }
 
 // listMinimums returns the vehicles' currents under the lowest budget that admits them all. scratch has just computed targets.

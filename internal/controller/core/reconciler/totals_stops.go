@@ -80,7 +80,7 @@ func (r *Reconciler) getCapForMinimums(budget *wire.Rule) int32 {
 	if budget.FitsMinimums || r.hasNeedFallen(budget) {
 		return topology.MaxCircuitAmps
 	}
-	return *budget.MaxAmps
+	return max(*budget.MaxAmps, budget.KeptAmps)
 }
 
 // hasNeedFallen reports whether the totals have room for the depot's minimums now, although they had

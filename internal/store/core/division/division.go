@@ -44,6 +44,8 @@ type Claim struct {
 	ReservedAmps int32
 	// Less than LowestStartAmps starts no vehicle, and each HighestStartAmps starts another.
 	LowestStartAmps, HighestStartAmps int32
+	// SumAdmittedAmps returns the lowest share that starts the same vehicles as shareAmps. It is nil if that is unknown.
+	SumAdmittedAmps func(shareAmps int32) int32
 	// Rank orders the claims for what cannot be divided in proportion. The lowest is first.
 	Rank    int64
 	Weights []Weight
@@ -66,6 +68,8 @@ type Claim struct {
 
 	// ShareAmps is the result. AvailableAmps is what the other claims' minimums leave of the limits.
 	ShareAmps, AvailableAmps int32
+	// ExcusedShareAmps is the result of DivideExcused, or nil.
+	ExcusedShareAmps *int32
 	// IsOverloaded says that the fixed currents alone exceed one of the limits.
 	IsOverloaded bool
 }
@@ -199,7 +203,15 @@ func (s *stageDivision) getUsableAmps(claim *Claim, limitAmps int32) int32 {
 	if claim.ShareAmps+amps < firstVehicleAmps {
 		return 0
 	}
-	return amps
+	return s.roundToVehicles(claim, amps)
+}
+
+// roundToVehicles removes the end of a raise that starts no vehicle, since it may start one in another depot.
+func (s *stageDivision) roundToVehicles(claim *Claim, amps int32) int32 {
+	if s.stage != StageMinimum || claim.SumAdmittedAmps == nil || amps == 0 || amps == s.getLackingAmps(claim) {
+		return amps
+	}
+	return max(claim.SumAdmittedAmps(claim.ShareAmps+amps)-claim.ShareAmps, 0)
 }
 
 func (s *stageDivision) give(claim *Claim, amps int32) {
@@ -223,7 +235,7 @@ func (s *stageDivision) divideInProportion() (hasGiven bool) {
 			amps = min(amps, lackingAmps*available[weight.LimitIndex]/lacking[weight.LimitIndex])
 		}
 		if amps < lackingAmps {
-			amps -= amps % int64(s.getStepAmps(claim))
+			amps = int64(s.roundToVehicles(claim, int32(amps-amps%int64(s.getStepAmps(claim)))))
 		}
 		s.give(claim, int32(amps))
 		hasGiven = hasGiven || amps > 0
@@ -239,10 +251,23 @@ func (s *stageDivision) divideRemainder() {
 		}
 		return cmp.Or(cmp.Compare(a.Rank, b.Rank), cmp.Compare(a.ShareAmps-a.PreviousAmps, b.ShareAmps-b.PreviousAmps))
 	})
-	for _, claim := range s.claims {
-		s.give(claim, s.getUsableAmps(claim, s.getStepAmps(claim)))
-	}
-	for _, claim := range s.claims {
-		s.give(claim, s.getUsableAmps(claim, math.MaxInt32))
+	s.raiseByRank(func(claim *Claim) int32 { return claim.ShareAmps + s.getStepAmps(claim) })
+	s.raiseByRank(s.getAmps)
+}
+
+// raiseByRank raises each share towards getGoalAmps. Within a rank, the vehicles that the previous shares have
+// started come first. The order of the claims alone would let two depots with different minimums take turns.
+func (s *stageDivision) raiseByRank(getGoalAmps func(*Claim) int32) {
+	goalAmps := make([]int32, len(s.claims))
+	for start, end := 0, 0; start < len(s.claims); start = end {
+		for ; end < len(s.claims) && s.claims[end].Rank == s.claims[start].Rank; end++ {
+			claim := s.claims[end]
+			if goalAmps[end] = getGoalAmps(claim); s.stage == StageMinimum && claim.SumAdmittedAmps != nil {
+				s.give(claim, s.getUsableAmps(claim, min(goalAmps[end], claim.PreviousAmps)-claim.ShareAmps))
+			}
+		}
+		for index, claim := range s.claims[start:end] {
+			s.give(claim, s.getUsableAmps(claim, goalAmps[start+index]-claim.ShareAmps))
+		}
 	}
 }

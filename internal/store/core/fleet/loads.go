@@ -41,6 +41,11 @@ type SlotLoad struct {
 	highestAmps int16
 }
 
+// GetPhaseMask returns the phases that the charger may load.
+func (s SlotLoad) GetPhaseMask() uint32 {
+	return uint32(s.phaseMask)
+}
+
 func (l *Layout) summarizeLoads() Loads {
 	loads := Loads{Voltage: l.GetLastConfig().ResolveVoltage(), Slots: make([]SlotLoad, len(l.Slots)), IsPlaceholder: l.RemovedConfig.IsPlaceholder()}
 	children := groupByParent(l.GetLastConfig())

@@ -92,21 +92,6 @@ func TestFalseReportOfASiteStopsNoOtherDepot(t *testing.T) {
 	knownbug.ExpectFailure(t, "stolen-site-misreports-share", "got 0 A", failure)
 }
 
-func TestOutageCountsTheChargersThatIgnoreTheirLimits(t *testing.T) {
-	h, write := newSiteTotalHarness(t), &wire.DepotWrite{}
-	for index := range uint32(2) {
-		write.Records = append(write.Records, &wire.ChargerRecord{Index: index, IsDelegated: true, Responsive: true, IsOverdrawing: true, LimitCeilingAmps: 32, FallbackCeilingAmps: 32})
-	}
-	h.writeAsSite(write)
-	h.setOutage(true)
-
-	var failure error
-	if amps := h.getStoredNorth().Delegation.Outage.MaxAmps; amps < 64 {
-		failure = fmt.Errorf("expected at least 64 A, got %d A", amps)
-	}
-	knownbug.ExpectFailure(t, "outage-understates-draw", "got 50 A", failure)
-}
-
 // The site still goes by the shorter time, so the store takes its report for no bound.
 func TestLongerSettleTimeAtAnOfflineSiteStopsNoOtherDepot(t *testing.T) {
 	h, edited := newSiteTotalHarness(t), newRatedSiteDepot()
@@ -120,4 +105,20 @@ func TestLongerSettleTimeAtAnOfflineSiteStopsNoOtherDepot(t *testing.T) {
 		failure = fmt.Errorf("expected 30 A, got %d A", amps)
 	}
 	knownbug.ExpectFailure(t, "settle-time-adds-load-to-offline-site", "got 0 A", failure)
+}
+
+// North's first vehicle has a floor, so the store does not know which budgets start its second.
+func TestFloorBesideMixedMinimumsPausesNoVehicleThatFits(t *testing.T) {
+	h, north, south := newTotalHarness(t), newMixedDemand(16, 20), newDemand(0, 2)
+	north.FloorAmps, north.MinimumAmps, north.LowestBudgetAmps, south.LowestEnergyStep = 1, 37, 37, 1
+	for range 3 {
+		h.reportHeldDemand("north", north, 0)
+		h.reportHeldDemand("south", south, 0)
+	}
+
+	var failure error
+	if amps := *h.getBudget("south").MaxAmps; amps != 12 {
+		failure = fmt.Errorf("expected 12 A, got %d A", amps)
+	}
+	knownbug.ExpectFailure(t, "total-wastes-minimums-beside-floor", "expected 12 A", failure)
 }

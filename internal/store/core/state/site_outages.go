@@ -2,6 +2,7 @@ package state
 
 import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // DelegatedDepot is a depot with an open delegation.
@@ -48,6 +49,10 @@ func (s *State) applySiteContacts(contacts []*wire.SiteContact) {
 		if outage := contact.Outage; outage != nil {
 			// The site may have heard of an edit since its last report, or not.
 			outage.MaxAmps = max(outage.MaxAmps, target.GetOfflineAmps())
+			if bounds := target.GetSiteBounds(); bounds != nil && target.Summary != nil && !s.isReplaying(migrate.OutagesOmitUnlimitedLoads) {
+				// The site lowers the other chargers to fit its limit, but neither the base load nor those that follow no limit.
+				outage.MaxAmps = max(outage.MaxAmps, target.Loads.BaseLoadAmps+bounds.OfflineAmps, target.ComputeWorstCaseBaseLoad()+target.SumUnlimitedAmps(nil))
+			}
 		}
 		target.Delegation = target.Delegation.CloneVT()
 		target.Delegation.Outage, s.effects.DirectoryChanged = contact.Outage, true

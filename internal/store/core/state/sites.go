@@ -145,6 +145,7 @@ func (s *State) closeDelegation(target *fleet.Depot, closer *fleet.Controller) {
 		doubtEpoch = 0
 	}
 	target.EndDelegatedRecords(doubtEpoch)
+	s.totals.NoteClosure(target)
 	s.unregisterSites(target.ID, closer)
 	if closer != nil && !closer.IsDraining && target.AllowsSite() {
 		s.startEpoch(target, closer)

@@ -46,6 +46,8 @@ type depotEstimate struct {
 	demand *wire.DepotDemand
 	// isFirstDivision is as in a BudgetEntry.
 	isFirstDivision bool
+	// roundsMinimums is false while migrate.UnroundedMinimums is replayed.
+	roundsMinimums bool
 	// removedAmps is the base load of a removed depot.
 	removedAmps                                          int32
 	getCeilingAmps, getSilentAmps, getSilentFallbackAmps func() int32
@@ -66,6 +68,7 @@ func (v *Divider) newDepotEstimate(d *fleet.Depot) *depotEstimate {
 	estimate := &depotEstimate{
 		demand:                d.Demand,
 		isFirstDivision:       v.Fleet.IsReplaying(migrate.FirstDivision),
+		roundsMinimums:        !v.Fleet.IsReplaying(migrate.UnroundedMinimums),
 		removedAmps:           v.Fleet.GetRemovedBaseLoadAmps(d),
 		Depot:                 d,
 		isOffline:             v.isOffline(d),
@@ -215,5 +218,8 @@ func (d *depotEstimate) newClaim(budget *wire.Budget, followsDemand bool) *divis
 	claim.StageAmps[division.StageStandby] = fixedAmps + demand.StandbyAmps
 	claim.FloorAmps = demand.FloorAmps
 	claim.LowestStartAmps, claim.HighestStartAmps, claim.Rank = demand.LowestStartAmps, demand.HighestStartAmps, demand.LowestEnergyStep
+	if d.roundsMinimums {
+		claim.SumAdmittedAmps = d.findAdmission(claim, demand)
+	}
 	return claim
 }

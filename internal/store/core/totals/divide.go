@@ -1,6 +1,7 @@
 package totals
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
@@ -92,6 +93,7 @@ func (v *Divider) planBudgetsBy(list []*Total, newEstimate func(*fleet.Depot) *d
 				claim.StageAmps = depot.newClaim(budget, true).StageAmps
 			}
 			depot.excuseEstimates(claim, budget)
+			claim.UnconfirmedAmps = max(claim.UnconfirmedAmps, depot.updateClosedSiteAmps(claim, budget))
 			if len(claim.Weights) == 0 {
 				claims, claim.AlwaysTakesFixed, claim.CannotRise = append(claims, claim), !isFirstDivision, !isFirstDivision && v.Host.IsDepotUnconfirmed(depot.ID)
 				claim.KeepsOnlyMinimums = !v.Fleet.IsReplaying(migrate.SecondDivision) && !claim.CannotRise
@@ -101,12 +103,13 @@ func (v *Divider) planBudgetsBy(list []*Total, newEstimate func(*fleet.Depot) *d
 			claim.Weights = append(claim.Weights, weights...)
 			plan.limits.Take(weights, -min(budget.DuplicateAmps, budget.HeldAmps))
 			// A new total's budget of 0 A says nothing about which vehicles run.
+			previousAmps := *cmp.Or(budget.PendingShareAmps, &budget.Amps)
 			switch isNew := budget.RaisedVersion == 0 && !v.Fleet.IsReplaying(migrate.SecondDivision); {
 			case isNew:
 			case hasPreviousAmps[claim]:
-				claim.PreviousAmps = min(claim.PreviousAmps, budget.Amps)
+				claim.PreviousAmps = min(claim.PreviousAmps, previousAmps)
 			default:
-				claim.PreviousAmps, hasPreviousAmps[claim] = budget.Amps, true
+				claim.PreviousAmps, hasPreviousAmps[claim] = previousAmps, true
 			}
 			isJoining := budget.RaisedVersion == 0 && !depot.Loads.HasForeignSlots
 			plan.Entries = append(plan.Entries, BudgetEntry{
@@ -117,6 +120,9 @@ func (v *Divider) planBudgetsBy(list []*Total, newEstimate func(*fleet.Depot) *d
 		v.reserveSiteParts(plan.limits, plan.Entries[firstEntry:])
 	}
 	spare := append(division.Free(nil), plan.limits...)
+	if !v.Fleet.IsReplaying(migrate.NoKeptAmps) {
+		division.DivideExcused(spare, claims)
+	}
 	division.Divide(spare, claims)
 	for index := range plan.Entries {
 		entry := &plan.Entries[index]
@@ -208,6 +214,9 @@ func (v *Divider) divideTotals() {
 		// Once the total holds, the rest of a depot's cut only serves other depots, and must stop no vehicle to be sooner (P8).
 		losesUrgency := !entry.isFirstDivision && budget.IsEnforcing && !isExceeded && budget.HeldAmps > budget.Amps
 		isUnchanged := budget.Amps == previousAmps[index] && budget.FitsMinimums == fitsMinimums && budget.AvailableAmps == availableAmps
+		if !v.Fleet.IsReplaying(migrate.NoKeptAmps) {
+			isUnchanged = !entry.updateKeptAmps(fitsMinimums) && isUnchanged
+		}
 		isUnchanged = !updateUndeferredAmps(budget, undeferredAmps, index) && isUnchanged
 		if isUnchanged && budget.Version != 0 && !losesUrgency {
 			continue
@@ -240,6 +249,23 @@ func (e *BudgetEntry) describeMinimums() (fitsMinimums bool, availableAmps int32
 		return false, 0
 	}
 	return false, e.claim.AvailableAmps
+}
+
+// updateKeptAmps follows the raises of a budget. Its share may wait for another depot's cut, or for an answer that shows what a charger draws.
+func (e *BudgetEntry) updateKeptAmps(fitsMinimums bool) (hasChanged bool) {
+	budget, keptAmps := e.Budget, int32(0)
+	if budget.PendingShareAmps = nil; !budget.IsScheduled && !e.isOffline {
+		if budget.PendingShareAmps = e.claim.ExcusedShareAmps; budget.PendingShareAmps == nil && budget.Amps < min(e.claim.ShareAmps, e.GoalAmps) {
+			budget.PendingShareAmps = new(e.claim.ShareAmps)
+		}
+		// A cap below the fixed current admits no vehicle, but a low reading would pass it on to one.
+		amps := e.claim.GetMinimumsCap()
+		if neededAmps := min(amps, e.claim.StageAmps[division.StageMinimum]); !fitsMinimums && neededAmps > budget.Amps && amps >= e.claim.StageAmps[division.StageFixed] {
+			keptAmps = neededAmps
+		}
+	}
+	hasChanged, budget.KeptAmps = budget.KeptAmps != keptAmps, keptAmps
+	return hasChanged
 }
 
 // raiseBudget raises the budget towards amps, within what the depot holds and what is free.

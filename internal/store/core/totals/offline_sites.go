@@ -62,6 +62,9 @@ func (v *Divider) ForgetEditedReports(d *fleet.Depot, addedAmps int32) {
 		if report != nil {
 			report.AddedAmps = min(report.AddedAmps+addedAmps, topology.MaxCircuitAmps)
 		}
+		if budget.ClosedSiteAmps != nil {
+			budget.ClosedSiteAmps = new(min(*budget.ClosedSiteAmps+addedAmps, topology.MaxCircuitAmps))
+		}
 		budget.ReportedVersion, budget.OutdatedReport = 0, report
 	}
 }

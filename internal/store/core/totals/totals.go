@@ -233,7 +233,7 @@ func GetBudgetPhase(budget *wire.Budget) rulebook.RulePhase {
 func (t *Table) ForgetReports() {
 	for _, total := range t.List {
 		for _, budget := range total.Budgets {
-			budget.ReportedVersion, budget.OutdatedReport = 0, nil
+			budget.ReportedVersion, budget.OutdatedReport, budget.ClosedSiteAmps = 0, nil, nil
 		}
 	}
 	t.isOutdated = true
@@ -243,7 +243,7 @@ func (t *Table) ForgetReports() {
 func (t *Table) ForgetDepotReports(depotID string) {
 	for _, total := range t.List {
 		if budget := total.FindBudget(depotID); budget != nil {
-			budget.ReportedVersion, budget.OutdatedReport = 0, nil
+			budget.ReportedVersion, budget.OutdatedReport, budget.ClosedSiteAmps = 0, nil, nil
 		}
 	}
 }
