@@ -84,7 +84,11 @@ func (c *controller) observeStepBack(depot *ownedDepot, reading *wire.ClockReadi
 	var sums circuitAmps
 	for _, d := range c.listAllDevices() {
 		var amps int32
-		for _, entry := range d.observation.states.listSince(c.now - c.oracle.getLongestHold(d)) {
+		oldest := c.now - c.oracle.getLongestHold(d)
+		if c.frozenAt > 0 && c.clock.startAt > oldest { // No hold runs while the owner's clock is frozen.
+			oldest = 0
+		}
+		for _, entry := range d.observation.states.listSince(oldest) {
 			amps = max(amps, entry.value.exposureAmps, entry.value.grantedAmps)
 			if entry.value.epoch != uint64(depot.reconciler.GetEpoch()) { // An owner counts a stored ceiling until the device has answered it.
 				amps = max(amps, entry.value.limitCeilingAmps)
