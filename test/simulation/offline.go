@@ -238,7 +238,7 @@ func (w *world) checkKeptCurrent() {
 	if w.isNearBoundary(steadyOfflineDuration+oldFirmwareLead+w.getStepLead()) || w.oracle.violation != nil {
 		return
 	}
-	if w.runUntil(start + steadyOfflineDuration); w.findMismatch() != "" || w.orderChangedAt > start {
+	if w.runUntil(start + steadyOfflineDuration); w.findMismatch() != "" {
 		return
 	}
 	limits, worstCaseBaseLoad := w.site.listOfflineLimits(), w.computeWorstCaseBaseLoad()
@@ -266,7 +266,9 @@ func (w *world) checkKeptCurrent() {
 			}
 		}
 	}
-	w.checkUnusedCurrent(&free)
+	if w.orderChangedAt <= start { // A raise follows a new plan only after its delay.
+		w.checkUnusedCurrent(&free)
+	}
 }
 
 // checkUnusedCurrent gives the vehicles what free has left of the offline limits.

@@ -212,9 +212,29 @@ func (w *world) checkOfflineArrival(d *device) {
 	if w.HasOCPP { // A neighbor's cut may wait behind its other calls.
 		delay += 2 * time.Second
 	}
-	if w.runUntil(w.now + delay); d.commandAmps == 0 && !slices.ContainsFunc(w.stations, (*station).mayPassForOccupied) {
+	if w.runUntil(w.now + delay); d.commandAmps == 0 && !w.mayYieldToAssumedVehicle(d, w.stations) {
 		w.oracle.reportViolation(PropertyConvergence, "offline, %v has no current %v after its vehicle has arrived:%s", d, delay, w.oracle.formatExposures())
 	}
+}
+
+// mayYieldToAssumedVehicle reports whether the offline reference leaves d no current if some of stations pass for occupied.
+func (w *world) mayYieldToAssumedVehicle(d *device, stations []*station) bool {
+	if len(stations) == 0 {
+		return w.computeOfflineReference()[d] == 0
+	}
+	s := stations[0]
+	if w.mayYieldToAssumedVehicle(d, stations[1:]) {
+		return true
+	}
+	if !s.mayPassForOccupied() {
+		return false
+	}
+	demand := s.demand
+	defer func() { s.demand = demand }()
+	if s.demand.MaxAmps = ocppMaxAmps; s.charger.IsBlockedByStop() {
+		s.demand.SessionEnergyWh = math.MaxInt32
+	}
+	return w.mayYieldToAssumedVehicle(d, stations[1:])
 }
 
 // recordBudgets follows each update that a site applies.
