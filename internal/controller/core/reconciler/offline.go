@@ -193,14 +193,14 @@ func (r *Reconciler) listFallbackLimits() layout.Counters {
 	return limits
 }
 
-// getReservedFallback returns what a charger that is excluded from the division keeps, or may get by its configured fallback.
+// getReservedFallback returns what a charger that is excluded from the division keeps, or may get by its configured fallback within its worst-case share.
 // One that is below no offline limit can still share a rating of listFallbackLimits.
 func (r *Reconciler) getReservedFallback(index int) unit.Amps {
 	amps, config, progress := r.ledger.GetAccount(index).GetOfflineExposure(), &r.layout.Chargers[index], r.chargers[index].progress
 	if config.HasDynamicFallback || config.Draining {
 		return amps
 	}
-	return max(amps, progress.Authority.RoundToMinimum(min(config.FallbackAmps, progress.GrantedAmps)))
+	return max(amps, progress.Authority.RoundToMinimum(min(config.FallbackAmps, progress.GrantedAmps, r.planner.GetWorstCaseTargets()[index])))
 }
 
 // listLevels returns the present level and those of the starts that are not near. It forgets the others.

@@ -242,3 +242,21 @@ func TestOfflineLimitLeavesRoomForAConfiguredFallbackUnderALeaseOverload(t *test
 	f.run(raiseTime)
 	require.Equal(t, []int32{10, 6}, f.listFallbacks())
 }
+
+func TestIdleChargerWithoutAWorstCaseShareReservesNoFallback(t *testing.T) {
+	f := newEmptyFixture(t, reconciler.DefaultConfig, 70)
+	root := f.depot.Circuits[0]
+	root.MaxBaseLoadAmps, root.MaxOverloadPercent, root.MaxOverloadSeconds = 57, new(int32(60)), 80
+	f.depot.Circuits = append(f.depot.Circuits, &wire.Circuit{Id: "branch", Parent: root.Id, RatingAmps: 40, OfflineAmps: new(int32(40))})
+	dynamic := f.addCharger("a")
+	dynamic.Circuit, dynamic.FallbackAmps = "branch", 0
+	f.addCharger("b").FallbackAmps = 6
+	f.depot.MarkDynamicFallbacks()
+	f.takeOver()
+	f.putCap("utility", 70)
+	f.saveReading("main", 0, 0, 0)
+	f.plug("a")
+	f.run(2 * raiseTime)
+	f.requireLimits(32, 6)
+	require.Equal(t, []int32{13, 0}, f.listFallbacks())
+}
