@@ -121,6 +121,28 @@ func TestCorrectedRosterReplacesOnlyItsOwnDays(t *testing.T) {
 	assert.Equal(t, []string{"~north.van-1.2027-01-11"}, describe("van-1,07:00,60", evening.Add(11*time.Hour+10*time.Minute), false))
 }
 
+func TestPassedShiftKeepsItsID(t *testing.T) {
+	const header, id = "vehicle,departure,kwh\n", "north.van-1.2027-01-11"
+	afterFirstShift := evening.Add(11*time.Hour + 10*time.Minute)
+	for _, c := range []struct{ stored, applied, expectedID string }{
+		{"van-1,06:00,60\nvan-1,14:00,60", "van-1,06:00,60\nvan-1,14:00,61", id + ".2"},
+		{"van-1,06:00,60\nvan-1,14:00,60", "van-1,09:00,61", id + ".2"},
+		{"van-1,06:00,60", "van-1,06:00,60\nvan-1,14:00,61", id + ".2"},
+		{"van-1,06:00,60\nvan-1,14:00,60", "van-1,07:00,61\nvan-1,14:00,60", id},
+		{"van-1,06:00,60\nvan-1,14:00,60", "van-1,2027-01-11 14:00,61", id + ".2"},
+	} {
+		resolved, err := resolveRoster(header+c.applied, afterFirstShift)
+		require.NoError(t, err)
+		var ids []string
+		for _, change := range resolved.Diff(listDepartures(t, header+c.stored, evening), false).Changes {
+			if change.New != nil && change.New.EnergyWh == 61_000 {
+				ids = append(ids, change.New.ID)
+			}
+		}
+		assert.Equal(t, []string{c.expectedID}, ids, c)
+	}
+}
+
 func TestVehicleSheetKeepsTheStoredValuesOfAbsentColumns(t *testing.T) {
 	vehicles, err := ParseVehicles([]byte("Vehicle;Tag 1;RFID 2;Battery (kWh)\n007;04 A2 B3 C4;\"a, b\";75,5\nvan-2;;;\n"))
 	require.NoError(t, err)

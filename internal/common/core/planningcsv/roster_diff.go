@@ -12,7 +12,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
 	"github.com/veltra-depots/ampgrant/internal/common/core/planning"
 	"github.com/veltra-depots/ampgrant/internal/common/core/sheet"
-	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
@@ -51,7 +50,7 @@ type coverage struct {
 }
 
 // Resolve gives each row its depot, times and id. The id depends only on the name, depot, vehicle and
-// local date, and on the order within that day, so a corrected time replaces the earlier one.
+// local date, and on the order within that day, so a corrected time replaces the earlier one. Diff adapts that order to the stored departures.
 func (r *Roster) Resolve(name string, fleet Fleet) (*ResolvedRoster, error) {
 	resolved := &ResolvedRoster{name: name, now: r.now, coverages: map[string]*coverage{}}
 	var errs, notices invalid.List
@@ -137,12 +136,10 @@ func (r *ResolvedRoster) assignIDs() error {
 	earlierRows := map[string][]*RosterRow{}
 	for index := range r.Rows {
 		row := &r.Rows[index]
-		if row.ID = row.Depot + "." + topology.ReplaceChargerPunctuation(row.getSubject()) + "." + row.DepartureTime.Format(time.DateOnly); r.name != DefaultRosterName {
-			row.ID = r.name + "." + row.ID
-		}
+		row.ID = r.buildDayID(row, row.DepartureTime)
 		earlier := earlierRows[row.ID]
 		if earlierRows[row.ID] = append(earlier, row); len(earlier) > 0 {
-			row.ID += fmt.Sprintf(".%d", len(earlier)+1)
+			row.ID = buildShiftID(row.ID, len(earlier)+1)
 			if previous := earlier[len(earlier)-1]; previous.DepartureTime.Equal(row.DepartureTime) {
 				errs.Add(&invalid.Error{Line: row.Line, Message: fmt.Sprintf("%s has the same departure in line %d", row.getSubject(), previous.Line)})
 			}
@@ -182,8 +179,9 @@ func (r *ResolvedRoster) Diff(stored []planning.Departure, replacesAllDays bool)
 			unmatched[old.ID] = old
 		}
 	}
-	for index := range r.Rows {
-		row, old := &r.Rows[index], unmatched[r.Rows[index].ID]
+	rows := r.matchStoredIDs(unmatched)
+	for index := range rows {
+		row, old := &rows[index], unmatched[rows[index].ID]
 		if delete(unmatched, row.ID); old != nil && old.Encode().EqualVT(row.Encode()) {
 			diff.UnchangedCount++
 		} else {

@@ -44,7 +44,7 @@ func (p *Planner) newDivision(isOrderOnly bool) *division {
 // setUsableLimits sets usable to the step's limits less each remainder that is too small for a waiting job's minimum beside the others' full currents.
 func (d *division) setUsableLimits(usable *policy.Limits, current *step, states []*progress) {
 	d.divideStep(current, states, func(s *progress) unit.Amps {
-		return roundUpToAmps(s.profile.getRate(s.expectedCharge - s.deliveredCharge))
+		return s.convertToLimit(s.profile.getRate(s.expectedCharge - s.deliveredCharge))
 	})
 	usable.Caps, usable.Chargers = append(usable.Caps[:0], current.limits.Caps...), current.limits.Chargers
 	for index := range d.claims {
@@ -62,7 +62,7 @@ func (d *division) divideMeans(current *step, states []*progress) {
 	d.setUsableLimits(&d.usableLimits, current, states)
 	usable.limits = &d.usableLimits
 	d.divideStep(&usable, states, func(s *progress) unit.Amps {
-		return roundUpToAmps(divideRoundingUp(s.getStepCharge(current), current.getMinutes()))
+		return s.convertToLimit(divideRoundingUp(s.getStepCharge(current), current.getMinutes()))
 	})
 }
 

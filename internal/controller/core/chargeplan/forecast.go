@@ -11,6 +11,7 @@ import (
 
 // forecastCharging simulates the order with the expected needs.
 func (p *Planner) forecastCharging() {
+	p.forecastUnknownNeeds()
 	// Later plans leave the order only while all needs fit. So shortfalls are forecast with the order alone.
 	for _, state := range p.simulateSteps(true) {
 		p.setShortfall(state)
@@ -18,6 +19,45 @@ func (p *Planner) forecastCharging() {
 	if p.defers || p.plan.outageMode != outageIgnored {
 		p.simulateSteps(false)
 	}
+}
+
+// forecastUnknownNeeds simulates the order with each job's possibleCharge, if any has one.
+func (p *Planner) forecastUnknownNeeds() {
+	if !slices.ContainsFunc(p.jobs, func(j job) bool { return j.possibleCharge > j.expectedCharge }) {
+		return
+	}
+	expectedJobs := p.jobs
+	p.jobs = slices.Clone(expectedJobs)
+	for index := range p.jobs {
+		j := &p.jobs[index]
+		j.expectedCharge, j.highCharge = max(j.expectedCharge, j.possibleCharge), max(j.highCharge, j.possibleCharge)
+	}
+	for _, state := range p.simulateSteps(true) {
+		state.setPossibleShortfall()
+	}
+	p.jobs = expectedJobs
+}
+
+func (s *progress) setPossibleShortfall() {
+	if s.result.Problem == "" && !s.isSatisfied {
+		s.result.PossibleShortfallWh = max(s.result.PossibleShortfallWh, s.convertToWh(s.expectedCharge-s.deliveredCharge))
+	}
+}
+
+// getLaterCharge returns what the job can take after the last step, if it is alone under the limits of the last day.
+func (p *Planner) getLaterCharge(j *job) int64 {
+	endMinute := p.steps[len(p.steps)-1].endMinute
+	laterMinutes := j.departureMinute - max(endMinute, j.arrivalMinute)
+	if laterMinutes <= 0 {
+		return 0
+	}
+	var dayCharge, dayMinutes int64
+	for index := range p.steps {
+		if current := &p.steps[index]; current.endMinute > endMinute-24*60 {
+			dayCharge, dayMinutes = dayCharge+convertToRate(j.getSoloAmps(current.limits))*current.getMinutes(), dayMinutes+current.getMinutes()
+		}
+	}
+	return min(j.profile.getFinalCharge(laterMinutes), dayCharge/dayMinutes*laterMinutes)
 }
 
 // simulateSteps sets the load and each vehicle's start and finish, and returns the jobs' final states.
@@ -118,8 +158,8 @@ func (p *Planner) setShortfall(s *progress) {
 	if s.result.Problem != "" {
 		return
 	}
-	// After the horizon the job is assumed to charge at its full rate.
-	laterCharge := s.profile.getFinalCharge(s.departureMinute - max(p.steps[len(p.steps)-1].endMinute, s.arrivalMinute))
+	s.setPossibleShortfall()
+	laterCharge := p.getLaterCharge(s.job)
 	charge := min(s.deliveredCharge+laterCharge, s.expectedCharge)
 	s.result.ExpectedWh = s.session.getDeliveredWh() + s.convertToWh(charge+s.convertToCharge(1)-1)
 	shortfallWh := s.convertToWh(s.expectedCharge - charge)

@@ -39,6 +39,8 @@ type job struct {
 	// expectedCharge is the mean of the remaining need, and highCharge a value that it rarely exceeds.
 	expectedCharge, highCharge int64
 	deviationWh                int64
+	// possibleCharge is the most that a job with an unknown need may take, or its declared need if the calibration has lowered that. It is 0 for any other.
+	possibleCharge int64
 	// isFlexible is set if the data is good enough to defer or shed the vehicle.
 	isFlexible bool
 	// isSatisfied is set for a vehicle that reports its target state of charge, and still demands current.
@@ -52,6 +54,14 @@ type job struct {
 func (j *job) convertToCharge(energyWh int64) int64 { return energyWh * 60_000 / j.wattsPerAmp }
 
 func (j *job) convertToWh(charge int64) int64 { return charge * j.wattsPerAmp / 60_000 }
+
+// convertToLimit returns the limit under which the job draws rate. One that takes less than its maximum needs a higher one, to show when it takes more.
+func (j *job) convertToLimit(rate int64) unit.Amps {
+	if rate > 0 && rate == j.result.accepted.rate {
+		rate++
+	}
+	return roundUpToAmps(rate)
+}
 
 // getSoloAmps returns the job's current under limits if no other vehicle charges.
 func (j *job) getSoloAmps(limits *policy.Limits) unit.Amps {
@@ -106,10 +116,14 @@ func getProtectedFallback(depot *layout.Layout, charger int) unit.Amps {
 
 func (j *job) setNeed(needs needModel) {
 	remaining, isKnown := needs.estimateNeed(j)
-	if j.session.IsSatisfied {
+	switch {
+	case j.session.IsSatisfied:
 		remaining = need{}
-	} else if !isKnown {
+	case !isKnown:
 		j.result.Problem = cmp.Or(j.result.Problem, "the needed energy is unknown or implausible")
+		j.possibleCharge = j.convertToCharge(j.session.getPossibleWh())
+	case needs.meanRatio < minDeclaredRatio && remaining.restsOnCalibration:
+		j.possibleCharge = j.convertToCharge(j.session.NeededWh - j.session.DeliveredWh)
 	}
 	j.expectedCharge, j.highCharge = j.convertToCharge(remaining.getExpectedWh()), j.convertToCharge(remaining.getHighWh())
 	j.deviationWh, j.isFlexible = remaining.deviationWh, j.result.Problem == "" && !j.session.IsUncontrolled && !j.session.IsInflexible
@@ -154,9 +168,9 @@ func (p *Planner) newJob(session *Session, result, previous *Vehicle) job {
 
 	usableRate := convertToRate(j.maxAmps)
 	if accepted := previous.accepted.update(s.Now, session); accepted.rate > 0 && accepted.rate < usableRate {
-		result.accepted, usableRate = accepted, 1000*(accepted.rate/1000+1)
+		result.accepted, usableRate = accepted, accepted.rate
 	}
-	result.usableAmps, result.protectedAmps = max(roundUpToAmps(usableRate), j.minAmps), max(limit.FloorAmps, getProtectedFallback(s.Layout, session.Charger))
+	result.usableAmps, result.protectedAmps = max(j.convertToLimit(usableRate), j.minAmps), max(limit.FloorAmps, getProtectedFallback(s.Layout, session.Charger))
 	if session.CannotResume || result.protectedAmps > 0 {
 		result.protectedAmps = max(result.protectedAmps, j.minAmps)
 	}

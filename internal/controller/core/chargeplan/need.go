@@ -16,6 +16,8 @@ const (
 	priorCount        = 4
 	minMeanRatio      = 900
 	calibrationRounds = 30
+	// From minDeclaredRatio on, a calibrated need is within the tolerance of the declared one.
+	minDeclaredRatio = 990
 
 	// defaultNeedWh is assumed for a session with an unknown need, if no other declares one.
 	defaultNeedWh = 50_000
@@ -39,9 +41,20 @@ func (s *Session) hasDeclaredNeed() bool {
 	return isPlausibleEnergy(s.NeededWh) && s.DeliveredWh >= 0 && s.DeliveredWh <= min(s.NeededWh*maxRatio/1000, maxEnergyWh)
 }
 
+// getPossibleWh bounds an unknown need by the free part of the battery, and a tenth more for losses. It is 0 for a vehicle that has stopped, or that may not exist.
+func (s *Session) getPossibleWh() int64 {
+	switch {
+	case s.HasStopped || s.ID == "":
+		return 0
+	case isPlausibleEnergy(s.BatteryWh):
+		return s.BatteryWh * int64(100-min(max(s.ChargePercent, 0), 100)) / 90
+	}
+	return maxEnergyWh
+}
+
 // getDeclaredNeed returns the remaining need if the true need is ratio times the declared one on average.
 func (s *Session) getDeclaredNeed(ratio int64) need {
-	return need{meanWh: s.NeededWh*ratio/1000 - s.DeliveredWh, deviationWh: s.NeededWh * needDeviation / 1000}
+	return need{meanWh: s.NeededWh*ratio/1000 - s.DeliveredWh, deviationWh: s.NeededWh * needDeviation / 1000, restsOnCalibration: true}
 }
 
 // needModel treats the ratio of a session's true need to its declared need as normally distributed.
@@ -108,6 +121,8 @@ func getMeanExcess(mean, deviation int64) int64 {
 // need is the normal distribution of a remaining need, cut off below minWh.
 type need struct {
 	meanWh, deviationWh, minWh int64
+	// restsOnCalibration is set if no observation of the vehicle itself has replaced its declared need.
+	restsOnCalibration bool
 }
 
 // estimateNeed returns the job's remaining need, and sets its isInTaper. isKnown is false if that is only the depot's typical need.

@@ -54,6 +54,8 @@ type Vehicle struct {
 	// ExpectedWh is the session's delivered energy at departure, and ShortfallWh what is then
 	// missing. Both are 0 if the need or the departure is unknown.
 	ExpectedWh, ShortfallWh int64
+	// PossibleShortfallWh is what is missing if unknown needs are as high as they can be, no need is below its declaration, and nothing is delivered after the forecast's 48 hours.
+	PossibleShortfallWh int64
 	// ShortfallReason is empty unless ShortfallWh is positive.
 	ShortfallReason ShortfallReason
 	// LimitingCircuit is the id of the circuit that makes the vehicle wait now, or else the last that holds back one that is short.

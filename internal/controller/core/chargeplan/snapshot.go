@@ -99,6 +99,8 @@ type Session struct {
 
 	// IsSatisfied is set for a vehicle that has had enough by any other measure. It is served last too.
 	IsSatisfied bool
+	// HasStopped is set for a vehicle that draws nothing although it may.
+	HasStopped bool
 	// IsInflexible keeps the session from being deferred or shed.
 	IsInflexible bool
 	// MustNotWait keeps it from being deferred only.

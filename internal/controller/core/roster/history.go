@@ -3,9 +3,11 @@ package roster
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/planning"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
@@ -55,7 +57,10 @@ func (d *depot) recallSessions() {
 			leavesAt, seenLeavesAt := unit.StoreTime(departure.DepartureUnixMicros), unit.StoreTime(s.departure.DepartureUnixMicros)
 			isSame := getSubject(departure) == getSubject(s.departure) && leavesAt <= seenLeavesAt.Add(maxOverstay) && leavesAt > d.Now.Add(-maxOverstay)
 			if isSame && !isPlugged[s.id] {
-				d.memory.sessions[departure.Id] = append(d.memory.sessions[departure.Id], d.completeSession(s, reported[s.id]))
+				completed := d.completeSession(s, reported[s.id])
+				// The vehicle may have been driven between its session and its arrival.
+				completed.isDoubtful = completed.isDoubtful && completed.isUnobserved || completed.endedAt < unit.StoreTime(departure.ArrivalUnixMicros)
+				d.memory.sessions[departure.Id] = append(d.memory.sessions[departure.Id], completed)
 				delete(reported, s.id)
 			}
 		}
@@ -65,10 +70,50 @@ func (d *depot) recallSessions() {
 			d.attributeSession(s)
 		}
 	}
-	for id, sessions := range d.memory.sessions {
+	d.recallUnscheduledSessions(ended, reported, isPlugged)
+	trimSessions(d.memory.sessions)
+}
+
+// trimSessions sorts each list by time, and keeps its latest sessions.
+func trimSessions(lists map[string][]*stay) {
+	for key, sessions := range lists {
 		slices.SortStableFunc(sessions, func(a, b *stay) int { return cmp.Compare(a.endedAt, b.endedAt) })
-		d.memory.sessions[id] = sessions[max(len(sessions)-maxSessionCount, 0):]
+		lists[key] = sessions[max(len(sessions)-maxSessionCount, 0):]
 	}
+}
+
+// getVehicleName returns what continuesSession compares, or "" for a vehicle without a tag.
+func (s *stay) getVehicleName() string {
+	return cmp.Or(s.recognized.GetId(), string(s.vehicleKey))
+}
+
+// recallUnscheduledSessions fills d.memory.unscheduled. unmatched has those of ended that no earlier plan has seen with a departure.
+func (d *depot) recallUnscheduledSessions(ended []*stay, unmatched map[string]*stay, isPlugged map[string]bool) {
+	lists, isKnown := map[string][]*stay{}, map[string]bool{}
+	for name, sessions := range d.getPreviousMemory().unscheduled {
+		for _, s := range sessions {
+			if isKnown[s.id] = true; !isPlugged[s.id] {
+				lists[name] = append(lists[name], d.completeSession(s, unmatched[s.id]))
+			}
+		}
+	}
+	for _, s := range ended {
+		if name := s.getVehicleName(); name != "" && unmatched[s.id] == s && s.departure == nil && s.endedAt != 0 && !isKnown[s.id] && !isPlugged[s.id] {
+			if leavesAt, exists := planning.FindDefaultDeparture(d.Items.GetSettings(), max(s.arrival, s.endedAt.Add(-maxOverstay)).ToTime(), d.location); exists {
+				s.leavesAt = convertTime(leavesAt)
+			}
+			lists[name] = append(lists[name], s)
+		}
+	}
+	trimSessions(lists)
+	isPresent := map[string]bool{}
+	for _, s := range d.stays {
+		isPresent[s.getVehicleName()] = true
+	}
+	maps.DeleteFunc(lists, func(name string, sessions []*stay) bool {
+		return !isPresent[name] && d.Now.Sub(sessions[len(sessions)-1].endedAt) > maxSessionGap
+	})
+	d.memory.unscheduled = lists
 }
 
 // completeSession returns a copy of an earlier plan's session that has ended, with what its charger reports of it. reported may be nil.
@@ -131,7 +176,14 @@ func (s *stay) addEarlierEnergy(energyWh int64) {
 func (d *depot) recordPluggedSessions() {
 	for _, s := range d.stays {
 		// A vehicle that is not identified yet would pass for another one between two sessions of a stay.
-		if s.departure != nil && !s.lacksSession && !d.isUnconfirmed(s) {
+		switch name := s.getVehicleName(); {
+		case s.lacksSession || d.isUnconfirmed(s):
+		case s.departure == nil && name != "":
+			// A session whose own departure has passed was for another stay.
+			earlier := slices.DeleteFunc(d.memory.unscheduled[name], func(other *stay) bool { return other.leavesAt != 0 && other.leavesAt <= s.arrival })
+			d.memory.unscheduled[name] = append(earlier, new(*s))
+			s.addEarlierEnergy(s.sumEarlierEnergy(earlier))
+		case s.departure != nil:
 			earlier := d.memory.sessions[s.departure.Id]
 			d.memory.sessions[s.departure.Id] = append(earlier, new(*s))
 			s.addEarlierEnergy(s.sumEarlierEnergy(earlier))

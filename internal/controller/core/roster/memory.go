@@ -16,6 +16,8 @@ const completionLifetime = 12 * time.Hour
 type memory struct {
 	// sessions has each departure's sessions in time order, by departure id. Each has only its own energy, and is never modified.
 	sessions map[string][]*stay
+	// unscheduled has those without a departure in the same way, by getVehicleName, while a vehicle can continue them.
+	unscheduled map[string][]*stay
 	// completions is by stay id.
 	completions map[string]completion
 	// models has the lowest power for each ampere that was measured.
@@ -43,7 +45,7 @@ func (d *depot) recordCompletions() {
 	}
 	for _, s := range d.stays {
 		switch known, isKnown := d.memory.completions[s.id]; {
-		case !s.hasStopped:
+		case !s.hasStopped || s.getFullness() != full && (!s.hasDrawnUntilStop || !s.wasSuspended): // A driver or a fault may have stopped it.
 			delete(d.memory.completions, s.id)
 		case !isKnown || known.DeliveredWh != s.deliveredWh || known.DeclaredWh != s.declaredWh:
 			d.memory.completions[s.id] = completion{chargeplan.Completion{DeclaredWh: s.declaredWh, DeliveredWh: s.deliveredWh}, d.Now}

@@ -18,6 +18,8 @@ type slot struct {
 	charger     int
 	connectorID uint32
 	isFaulted   bool
+	// cappedWatts is set for a candidate of placeOnAnyCharger.
+	cappedWatts int64
 	stays       []*stay
 }
 
@@ -69,15 +71,47 @@ func (s *stay) fitsPower(watts int64, start unit.StoreTime) bool {
 	return start < s.leavesAt && watts*int64(s.leavesAt.Sub(start)/time.Minute)/60 >= s.getNeededWh()-s.deliveredWh-s.getToleranceWh()
 }
 
-// placeStay gives s the first of candidates that is free the earliest. If it would wait too long for each, it sets s.problem instead.
-func (d *depot) placeStay(s *stay, candidates []*slot, firstIndex int) {
-	var best *slot
-	bestStart := s.leavesAt
+// findSlot returns the first of candidates that is free the earliest, or nil. With requiresPower, its cappedWatts must fill s from then on.
+func (s *stay) findSlot(candidates []*slot, firstIndex int, requiresPower bool) (best *slot, bestStart unit.StoreTime) {
+	bestStart = s.leavesAt
 	for offset := 0; offset < len(candidates) && bestStart > s.startsAt; offset++ {
 		candidate := candidates[(firstIndex+offset)%len(candidates)]
-		if start := candidate.findStart(s); start < bestStart {
+		if start := candidate.findStart(s); start < bestStart && (!requiresPower || candidate.cappedWatts > 0 && s.fitsPower(candidate.cappedWatts, start)) {
 			best, bestStart = candidate, start
 		}
+	}
+	return best, bestStart
+}
+
+// getCappedWatts returns the mean power that a charger can offer one vehicle until end, under its own cap and those of its circuits below the root.
+func (d *depot) getCappedWatts(charger int, end unit.StoreTime) int64 {
+	config, limits, start, ampSeconds := &d.Layout.Chargers[charger], d.limits, d.Now, int64(0)
+	addPeriod := func(until unit.StoreTime) {
+		amps := min(config.MaxAmps, limits.Chargers[charger].CapAmps)
+		for _, counter := range config.Counters {
+			if d.Layout.GetCircuit(counter) != d.Layout.Root {
+				amps = min(amps, limits.Caps[counter])
+			}
+		}
+		if amps >= config.MinAmps {
+			ampSeconds += int64(amps) * int64(until.Sub(start)/time.Second)
+		}
+	}
+	for _, change := range d.limitChanges {
+		if change.Start < end {
+			addPeriod(change.Start)
+			limits, start = change.Limits, change.Start
+		}
+	}
+	addPeriod(end)
+	return ampSeconds * chargeplan.GetWattsPerAmp(d.Layout, charger) / d.getDivisor(charger) / max(int64(end.Sub(d.Now)/time.Second), 1)
+}
+
+// placeStay gives s a slot, and prefers one that is fast enough if it may use any charger. If it would wait too long for each, it sets s.problem instead.
+func (d *depot) placeStay(s *stay, candidates []*slot, firstIndex int) {
+	best, bestStart := s.findSlot(candidates, firstIndex, s.charger == noCharger)
+	if best == nil {
+		best, bestStart = s.findSlot(candidates, firstIndex, false)
 	}
 	if best != nil && (bestStart == s.startsAt || s.fitsPower(d.getOfferedWatts(best.charger), bestStart)) {
 		s.slot, s.startsAt, best.stays = best, bestStart, append(best.stays, s)
@@ -126,6 +160,10 @@ func (d *depot) placeExpectedStays() {
 
 // placeOnAnyCharger places stays whose chargers are unknown on those that work.
 func (d *depot) placeOnAnyCharger(stays []*stay, slots [][]slot) {
+	if len(stays) == 0 {
+		return
+	}
+	end := slices.MaxFunc(stays, func(a, b *stay) int { return cmp.Compare(a.leavesAt, b.leavesAt) }).leavesAt
 	var candidates []*slot
 	var vacantIndexes []int
 	isVacant := make([]bool, len(slots))
@@ -142,8 +180,10 @@ func (d *depot) placeOnAnyCharger(stays []*stay, slots [][]slot) {
 			if isVacant[charger] {
 				vacantIndexes, isVacant[charger] = append(vacantIndexes, len(candidates)), false
 			}
-			if candidates = append(candidates, candidate); !slices.ContainsFunc(candidate.stays, func(s *stay) bool { return s.isPlugged }) {
-				leastWatts = min(leastWatts, d.getOfferedWatts(charger))
+			// A charger that a cap has stopped is like one with a fault.
+			candidates, candidate.cappedWatts = append(candidates, candidate), d.getCappedWatts(charger, end)
+			if candidate.cappedWatts > 0 && !slices.ContainsFunc(candidate.stays, func(s *stay) bool { return s.isPlugged }) {
+				leastWatts = min(leastWatts, candidate.cappedWatts)
 			}
 		}
 	}

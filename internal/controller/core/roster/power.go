@@ -3,9 +3,11 @@ package roster
 import (
 	"cmp"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/chargeplan"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/connectors"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
@@ -71,6 +73,21 @@ func (c *Charger) sumPower() (watts int64) {
 		watts += int64(max(report.GetPowerWatts(), 0))
 	}
 	return watts
+}
+
+// getPresentWatts returns 0 unless a power was measured after the ramp to the limit in force. A connector's power is as old as its latest sample.
+func (c *Charger) getPresentWatts() int64 {
+	isOutdated := func(report connectors.Report) bool {
+		sampledAt, isKnown := report.ConvertTime(report.Session.GetSampledAt())
+		if !isKnown {
+			sampledAt = report.ReceivedAt
+		}
+		return report.GetPowerWatts() > 0 && sampledAt.Sub(c.draw.limitSince) < rampDuration
+	}
+	if c.draw.sampledAt == 0 && slices.ContainsFunc(c.Connectors, isOutdated) {
+		return 0
+	}
+	return cmp.Or(c.sumPower(), c.draw.meanWatts)
 }
 
 // getDivisor returns the number of connectors among which a charger divides its limit, whether they have a vehicle or not.
@@ -148,7 +165,7 @@ func (d *depot) addMeasurement(session *chargeplan.Session, vehicleCount int) {
 		return
 	}
 	// The currents below are in terms of the station's limit, of which a single vehicle may get only a part.
-	watts, wattsPerAmp, divisor := cmp.Or(c.sumPower(), c.draw.meanWatts), chargeplan.GetWattsPerAmp(d.Layout, session.Charger), d.getDivisor(session.Charger)
+	watts, wattsPerAmp, divisor := c.getPresentWatts(), chargeplan.GetWattsPerAmp(d.Layout, session.Charger), d.getDivisor(session.Charger)
 	if vehicleCount == 1 {
 		watts *= divisor
 	}

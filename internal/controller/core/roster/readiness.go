@@ -221,6 +221,8 @@ func (d *depot) addForecast(v *wire.VehicleReadiness, s *stay, g *group, planned
 		setUnknown(v, "it has no charger yet, and some of the free ones are too slow for it")
 	case shortfallWh <= s.getToleranceWh() && (planned.IsShed || shortfallWh > 0 && planned.ShortfallReason == chargeplan.ShortfallCapacity):
 		setUnknown(v, "it has its need only if the other vehicles take no more than forecast")
+	case shortfallWh <= s.getToleranceWh() && planned.PossibleShortfallWh-planned.ShortfallWh > s.getToleranceWh():
+		setUnknown(v, "it has its need only if unknown needs are low, declared ones are too high, or it can charge after the 48 hours of the forecast")
 	case shortfallWh <= s.getToleranceWh() && d.restsOnOtherVehicles(s, planned):
 		setUnknown(v, "it has not drawn current yet, and has its need only if it uses as many phases as the other vehicles with its battery_kwh and max_amps")
 	case shortfallWh <= s.getToleranceWh():

@@ -154,6 +154,9 @@ type depot struct {
 	memory     memory
 	// groups has the stays of each of the snapshot's sessions.
 	groups []group
+	// These two are as in a chargeplan.Snapshot.
+	limits       *policy.Limits
+	limitChanges []chargeplan.LimitChange
 	// problem is as in a wire.DepotReadiness.
 	problem string
 }
@@ -169,6 +172,7 @@ func newDepot(input *Input) *depot {
 	d.recordPluggedSessions()
 	d.recordCompletions()
 	d.listAbsentStays()
+	d.limits, d.limitChanges = d.listLimits(d.Now.Add(horizon))
 	d.placeExpectedStays()
 	return d
 }
@@ -186,7 +190,7 @@ func (d *depot) buildSnapshot() *chargeplan.Snapshot {
 		s.Previous = d.Previous.Plan
 	}
 	end := d.Now.Add(horizon)
-	s.Limits, s.LimitChanges = d.listLimits(end)
+	s.Limits, s.LimitChanges = d.limits, d.limitChanges
 	if s.Objective == chargeplan.ObjectiveCost {
 		for _, price := range planning.ListPrices(d.Items.GetTariff(), d.Now.ToTime(), end.ToTime(), d.location) {
 			s.Prices = append(s.Prices, chargeplan.Price{Start: convertTime(price.Start), End: convertTime(price.End), Amount: price.MicrosPerKWh})

@@ -37,7 +37,7 @@ func (d *depot) listSessions() (sessions []chargeplan.Session) {
 
 func (s *stay) buildSession() chargeplan.Session {
 	return chargeplan.Session{
-		ID: s.id, Charger: s.charger, Departure: s.leavesAt, NeededWh: s.declaredWh, DeliveredWh: s.deliveredWh, IsSatisfied: s.isSatisfied(),
+		ID: s.id, Charger: s.charger, Departure: s.leavesAt, NeededWh: s.declaredWh, DeliveredWh: s.deliveredWh, IsSatisfied: s.isSatisfied(), HasStopped: s.hasStopped,
 		BatteryWh: s.batteryWh, TargetPercent: int(s.targetPercent), ChargePercent: int(s.getChargePercent()), MaxAmps: s.maxAmps,
 	}
 }

@@ -15,6 +15,8 @@ const (
 	// after firstRetryDelay, and after twice as long each time that it still draws nothing.
 	firstRetryDelay = 30 * time.Minute
 	maxRetryCount   = 5
+	// maxResumeDelay is more than a charger takes to end its suspension after a raise.
+	maxResumeDelay = 2 * time.Minute
 	// minChargeDropPercent is more than the noise of a state of charge.
 	minChargeDropPercent = 3
 )
@@ -33,6 +35,9 @@ type sessionTracker struct {
 	wasSuspended bool
 	// isStoppedAtZero is set while the stop may be only the firmware's report of a pause.
 	isStoppedAtZero bool
+	// isWithheld is set while the charger suspends its only vehicle under a sufficient limit, since withheldAt.
+	isWithheld bool
+	withheldAt unit.Instant
 	// chargeDropCount counts the corrections of the state of charge below highestPercent.
 	highestPercent  int32
 	chargeDropCount uint64
@@ -46,6 +51,12 @@ func (t *sessionTracker) observeReport(now unit.Instant, report connectors.Repor
 	isPaused := report.State == chargerpb.ConnectorState_CONNECTOR_STATE_SUSPENDED_BY_CHARGER || c.DrawsNothing && c.LimitAmps == 0
 	isSuspended := report.State == chargerpb.ConnectorState_CONNECTOR_STATE_SUSPENDED_BY_VEHICLE
 	switch isCharging := report.State == chargerpb.ConnectorState_CONNECTOR_STATE_CHARGING; {
+	case t.observeWithholding(now, report, c):
+		if !t.hasStopped || t.isStoppedAtZero {
+			t.resumedWh, t.wasSuspended, t.isStoppedAtZero = energyWh, false, false
+		}
+		t.endHiding()
+		t.hasStopped, t.stoppedWh = true, energyWh
 	case isPaused && t.hasStopped && !t.isStoppedAtZero:
 		if !t.isHidden {
 			t.isHidden, t.hiddenAt = true, now
@@ -72,6 +83,16 @@ func (t *sessionTracker) observeReport(now unit.Instant, report connectors.Repor
 		}
 		t.highestPercent = max(t.highestPercent, *session.StateOfChargePercent)
 	}
+}
+
+// observeWithholding reports whether the charger gives the vehicle none of a sufficient limit, as under a profile of the CSMS. That is no pause of the plan.
+func (t *sessionTracker) observeWithholding(now unit.Instant, report connectors.Report, c *Charger) bool {
+	isSuspended := report.State == chargerpb.ConnectorState_CONNECTOR_STATE_SUSPENDED_BY_CHARGER && c.LimitAmps >= max(c.Demand.MinAmps, 1)
+	// A station may suspend a vehicle because its part of the limit is too small.
+	if isWithheld := isSuspended && len(c.Connectors) == 1; isWithheld != t.isWithheld {
+		t.isWithheld, t.withheldAt = isWithheld, now
+	}
+	return isSuspended && c.DrawsNothing || t.isWithheld && now.Sub(t.withheldAt) >= maxResumeDelay
 }
 
 func (t *sessionTracker) endHiding() {
