@@ -912,8 +912,11 @@ type OcppHandover struct {
 	ZoneSkewSeconds int32 `protobuf:"zigzag32,27,opt,name=zone_skew_seconds,json=zoneSkewSeconds,proto3" json:"zone_skew_seconds,omitempty"`
 	// A limit below the minimum of all running transactions has suspended each of them.
 	NeedsMinimumForAll bool `protobuf:"varint,28,opt,name=needs_minimum_for_all,json=needsMinimumForAll,proto3" json:"needs_minimum_for_all,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The start and the end, in Unix seconds, of each time at 0 A that may have ended a running transaction
+	// whose report still waits in the charger. The store does not get them.
+	EndedPauses   []int64 `protobuf:"varint,29,rep,packed,name=ended_pauses,json=endedPauses,proto3" json:"ended_pauses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OcppHandover) Reset() {
@@ -1112,6 +1115,13 @@ func (x *OcppHandover) GetNeedsMinimumForAll() bool {
 		return x.NeedsMinimumForAll
 	}
 	return false
+}
+
+func (x *OcppHandover) GetEndedPauses() []int64 {
+	if x != nil {
+		return x.EndedPauses
+	}
+	return nil
 }
 
 // OcppSessionRecord lets a Session outlast its connection. Times are Unix microseconds.
@@ -1711,7 +1721,7 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x12stores_two_periods\x18C \x01(\bR\x10storesTwoPeriodsB\x10\n" +
 	"\x0e_measured_ampsB\x11\n" +
 	"\x0f_scheduled_ampsB\x12\n" +
-	"\x10_scheduled_watts\"\xa6\t\n" +
+	"\x10_scheduled_watts\"\xc9\t\n" +
 	"\fOcppHandover\x12>\n" +
 	"\arunning\x18\x01 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\arunning\x12F\n" +
 	"\vinterrupted\x18\x02 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\vinterrupted\x12!\n" +
@@ -1739,7 +1749,8 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x11reports_occupancy\x18\x19 \x01(\bR\x10reportsOccupancy\x12.\n" +
 	"\x13profile_doubt_epoch\x18\x1a \x01(\x04R\x11profileDoubtEpoch\x12*\n" +
 	"\x11zone_skew_seconds\x18\x1b \x01(\x11R\x0fzoneSkewSeconds\x121\n" +
-	"\x15needs_minimum_for_all\x18\x1c \x01(\bR\x12needsMinimumForAllJ\x04\b\x03\x10\x04J\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\b\x12\x10\x13\"\x80\x05\n" +
+	"\x15needs_minimum_for_all\x18\x1c \x01(\bR\x12needsMinimumForAll\x12!\n" +
+	"\fended_pauses\x18\x1d \x03(\x03R\vendedPausesJ\x04\b\x03\x10\x04J\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\b\x12\x10\x13\"\x80\x05\n" +
 	"\x11OcppSessionRecord\x12\x1b\n" +
 	"\toutlet_id\x18\x01 \x01(\x05R\boutletId\x126\n" +
 	"\asession\x18\x02 \x01(\v2\x1c.ampgrant.charger.v1.SessionR\asession\x12C\n" +
