@@ -1,4 +1,4 @@
-# Six faults of billing and of OCPP limits that cannot be fixed
+# Faults of billing and of OCPP limits that cannot be fixed
 
 Each has a row in `docs/known-faults.md` and a test that is expected to fail. The arguments name two situations that look the same to a gateway, and that need opposite actions.
 
@@ -56,3 +56,24 @@ Test: `TestSessionWhoseStartWaitsInTheChargerIsStoppedWithoutAnUnlock`.
 The charger ignores profiles, the provisional id, `UnlockConnector`, `ChangeAvailability` and `Reset`. That leaves one call that ends a session, a remote stop with the id from the result of its start.
 That result makes the charger delete the start, which neither the CSMS nor the outbox has, so a failure of the gateway would then lose it. An error assigns no id.
 The fault therefore follows from two accepted costs: a charger that ignores its limits can exceed a cap, and billing messages wait in the charger while the outbox cannot be reached.
+
+## A queued start is dated in the zone that the charger has left
+
+Test: `TestKnownFaultOfAClockThatIsSetLongBeforeAQueuedStart`.
+
+A timestamp without an offset, from a queue, is the same for a start at 12:00 in the old zone and for one an hour later in the new. Only its neighbours in time can exclude one, which the gateway already checks.
+A live message shows the new zone, but not when it began, and a single queue sends it only after the start has been stored. The depot's time zone could date a change to summer time, but the gateway does not know it; that was not built.
+
+## An obeyed stop is followed by a `Reset` while billing is blocked
+
+Test: `TestStopThatIsObeyedWhileBillingIsBlockedIsNotFollowedByAReset`.
+
+Its charger sends the same as that of `TestUnconfirmedStopIsFollowedByAResetWhileBillingIsBlocked`, which goes on charging under a new transaction whose start waits too.
+`GetTransactionStatus` knows only the old id, and [probes by `TriggerMessage`](ocpp-obeyed-stop-disables-evse.md) let a charger exceed a cap. So the `Reset` stays.
+
+## A default profile of a lost setup stays
+
+Test: `TestKnownFaultOfADefaultProfileFromALostSetup`.
+
+This one could be fixed, but each fix costs more than the fault, which needs the disks of all stores rolled back. Outside a setup, nothing tells that profile from a default profile of the CSMS.
+A clear by its id removes every profile at firmware that ignores ids, while a cap relies on the charger. A clear by its purpose and level removes the CSMS's own.

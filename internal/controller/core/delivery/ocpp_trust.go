@@ -126,7 +126,7 @@ func (o *ocpp) readHandover(status *chargerpb.Status) (hasChanged bool) {
 		return false
 	}
 	stored := reported.Handover.CloneVT()
-	stored.PauseStart, stored.MayBePaused = 0, false
+	stored.PauseStart, stored.MayBePaused, stored.EndedPauses = 0, false, nil
 	if o.predatesProfileDoubt(status) {
 		stored.IsGuardUnconfirmed, stored.MayLackLease, stored.ProfileDoubtEpoch = true, true, m.Handover.ProfileDoubtEpoch
 	}

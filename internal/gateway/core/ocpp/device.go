@@ -31,6 +31,8 @@ type DeviceHistory struct {
 	refusesTransactions       bool
 	// stoppedAt is the end of the latest connection with a transaction that the gateway had stopped, or zero.
 	stoppedAt time.Time
+	// interruptions is nil unless a transaction that began on that connection awaited its resume.
+	interruptions *interruptionHistory
 	// starts is nil if no transaction with a known start was running.
 	starts *startHistory
 	// forbidsOverlap is set for a charger that disconnects if it gets a call before it has answered the last.
@@ -79,6 +81,9 @@ func (s *Session) GetDeviceHistory(now time.Time) DeviceHistory {
 		history.stoppedAt = now
 	} else if s.countReportedOutlets() > 0 && s.grants.encoding != nil {
 		history.stoppedAt = time.Time{}
+	}
+	if s.grants.encoding != nil {
+		history.interruptions = s.buildInterruptionHistory(now)
 	}
 	if s.grants.encoding != nil || s.countTransactions() > 0 {
 		history.starts = s.buildStartHistory(now)

@@ -112,7 +112,7 @@ func (s *Session) HandleGrant(now time.Time, grant *chargerpb.Grant) {
 		s.requestTransactions() // One may have begun on a connection that reached no owner.
 	}
 	if previous == nil {
-		s.applyHandover(now, grant.Ocpp.Handover)
+		s.applyHandover(now, s.config.History.interruptions.completeHandover(now, grant.Ocpp.Handover))
 		s.requestStationState(now)
 		s.checkSettings()
 	}

@@ -32,6 +32,9 @@ func (s *Session) buildHandover(now time.Time, d *detailsDraft) *chargerpb.OcppH
 	if !g.pauses.Start.IsZero() {
 		handover.PauseStart = g.pauses.Start.Unix()
 	}
+	if s.countTransactions() > 0 {
+		handover.EndedPauses = g.pauses.AppendEnded(nil, s.observation.transactionReportedAt)
+	}
 	for _, o := range s.listOutlets() {
 		if o.isDisabled && !o.isDisabledByUpstream {
 			handover.DisabledOutletIds = append(handover.DisabledOutletIds, o.ID)
@@ -58,6 +61,7 @@ func (s *Session) applyHandover(now time.Time, handover *chargerpb.OcppHandover)
 	if handover.GetPauseStart() != 0 {
 		g.pauses.Start = time.Unix(handover.PauseStart, 0)
 	}
+	g.pauses.InheritEnded(handover.GetEndedPauses())
 	// A profile's limit never rises, so a reading with current rules out an earlier pause.
 	g.mayBePaused = handover.GetMayBePaused() && !s.clock.schedule.allowsCurrent()
 	for _, id := range handover.GetDisabledOutletIds() {

@@ -27,6 +27,8 @@ type observation struct {
 	stateDueAt time.Time
 	// sampleTriggeredAt is when the session last sent a TriggerMessage for MeterValues.
 	sampleTriggeredAt time.Time
+	// transactionReportedAt is the time in its latest transaction message. No end from before that waits in its queue.
+	transactionReportedAt time.Time
 	// hasSetClock is set by a StatusNotification with a plausible timestamp.
 	hasSetClock bool
 }
@@ -43,6 +45,9 @@ func (s *Session) handleCall(now time.Time, frame codec.Frame) (isQueuedBilling 
 		return isQueuedBilling
 	}
 	isRepeatable := csms.IsTransactional(frame) && !origin.IsTriggered
+	if isRepeatable {
+		s.observation.transactionReportedAt = message.OccurredAt
+	}
 	s.passHeldCall(now, isRepeatable)
 	if s.proxy == nil || !s.proxy.IsRepetition(frame) {
 		s.observeCall(now, frame.Action, message, values)

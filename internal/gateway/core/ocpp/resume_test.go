@@ -206,3 +206,65 @@ func TestLateReportOfAnEndIsResumedAfterAnEarlierReconnect(t *testing.T) {
 	h.advance(10 * time.Second)
 	require.Equal(t, 1, min(h.countSent("RequestStartTransaction"), 1))
 }
+
+// The store and the owner have failed before the transaction began, so the handover has only the departure of the vehicle before it.
+func TestStopThatOnlyTheGatewayRemembersIsResumed(t *testing.T) {
+	for name, test := range map[string]struct {
+		offlineDuration time.Duration
+		hasLaterSession bool
+		expectedCount   int
+	}{"soon": {time.Minute, false, 1}, "too late": {6 * time.Minute, false, 0}, "after a session at another gateway": {time.Minute, true, 0}} {
+		h := newHarness(t, codec.Version201)
+		runSession := func() {
+			h.plug()
+			h.advance(5 * time.Second)
+			h.charger.SetVehicle(0, ocppcharger.Vehicle{})
+			h.advance(5 * time.Second)
+		}
+		h.sendGrant(20, 20)
+		runSession()
+		stored := h.handover
+		h.refusesTransactions = true
+		h.sendGrant(20, 20)
+		h.plug()
+		h.advance(5 * time.Second)
+		h.requireDraw(0)
+		history := h.session.GetDeviceHistory(h.now)
+		h.refusesTransactions, h.handover = false, stored
+		if test.hasLaterSession {
+			h.connect()
+			h.sendGrant(20, 20)
+			h.charger.SetVehicle(0, ocppcharger.Vehicle{})
+			runSession()
+		}
+		h.now, h.config.History, h.sent = h.now.Add(test.offlineDuration), history, nil
+		h.connect()
+		h.sendGrant(20, 20)
+		h.reportStatus("", "Occupied")
+		h.advance(3 * time.Second)
+		require.Equal(t, test.expectedCount, h.countSent("RequestStartTransaction"), name)
+	}
+}
+
+func TestEndFromAPauseOfAnEarlierConnectionIsResumed(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
+		// Each pause lasts 10 s. The first begins at 0 s, and the second at 20 s.
+		for endSeconds, expectedCount := range map[time.Duration]int{1: 1, 15: 0, 21: 1, 35: 0} {
+			h := newScriptedHarness(t, version)
+			h.reportStart(1, "DRIVER-A")
+			h.advance(10 * time.Second)
+			pausedAt := h.now
+			for _, limitAmps := range []int32{0, 20, 0, 20} {
+				h.sendGrant(limitAmps, limitAmps)
+				h.advance(10 * time.Second)
+			}
+			h.reconnectProxy(20)
+			h.reconnectProxy(20)
+			h.reportEnd(1, "DRIVER-A", "Other", pausedAt.Add(endSeconds*time.Second))
+			h.reportStatus("Finishing", "Occupied")
+			h.advance(3 * time.Second)
+			require.Equal(t, expectedCount, h.countSent(version.Choose("RemoteStartTransaction", "RequestStartTransaction")), "end after %d s", endSeconds)
+			require.Empty(t, h.handover.EndedPauses)
+		}
+	})
+}

@@ -8,6 +8,8 @@ import (
 const (
 	// maxEndedPauseCount covers the report of an end that waits in the charger for an hour.
 	maxEndedPauseCount = 64
+	// maxInheritedPauseCount is lower, because the first pause usually ends the transaction.
+	maxInheritedPauseCount = 8
 	// maxClockError is that of the timestamps that are compared with a pause.
 	maxClockError = 2 * time.Second
 )
@@ -51,6 +53,23 @@ func (p *Pauses) RecordInstant(now time.Time) {
 
 func (p *Pauses) addEnded(pause interval) {
 	p.ended = append(p.ended[max(len(p.ended)+1-maxEndedPauseCount, 0):], pause)
+}
+
+// AppendEnded appends the start and the end, in Unix seconds, of the first pauses that have lasted until about since.
+func (p *Pauses) AppendEnded(unixSeconds []int64, since time.Time) []int64 {
+	for _, pause := range p.ended {
+		if since.Sub(pause.end) <= maxClockError && len(unixSeconds) < 2*maxInheritedPauseCount {
+			unixSeconds = append(unixSeconds, pause.start.Unix(), pause.end.Unix())
+		}
+	}
+	return unixSeconds
+}
+
+// InheritEnded takes AppendEnded of an earlier connection.
+func (p *Pauses) InheritEnded(unixSeconds []int64) {
+	for ; len(unixSeconds) >= 2; unixSeconds = unixSeconds[2:] {
+		p.addEnded(interval{time.Unix(unixSeconds[0], 0), time.Unix(unixSeconds[1], 0)})
+	}
 }
 
 // FindStart returns the start of the pause that lasted until about instant, or the zero time.
