@@ -50,4 +50,6 @@ takes 1,450 bytes for `a: b,`. That worst case makes the estimate for ordinary Y
 refused 60,000 OCPP chargers in flow style, so a topology now gets 1.5 GiB. To charge only long flow collections would need a second YAML scanner.
 The test stops the world for each collection, since a concurrent one once counted a third more as live.
 
+Very large safety bodies take turns by token, so that one token's series delays another's by one body. They cannot all be decoded at once: each takes up to 768 MiB and seconds of a processor.
+
 A decoded batch keeps a quarter of its estimate, and releases the rest before it waits for the store.

@@ -118,6 +118,6 @@ Three updates that nothing may overtake grew with the depot's rules. With about 
 ## What remains
 
 - A start of many rules sends them again, although the owner has them as scheduled ones. Their ids would be a third of that or less.
-- A depot's first update: its new owner cuts nothing before it has all rules. Starting from the decisive rules alone would need a mode that renews no lease past an unknown start.
+- A depot's first update: its new owner cuts nothing before it has all rules. Starting from the decisive rules alone would need a mode that renews no lease past an unknown start. It could not cut either, without the decisive scheduled caps of 25 h: a grant replaces the steps by which a cap is `secured`. The store has no index by effect, and its pass over 960,000 rules alone takes 0.7 s.
 - The store's applier copies a depot's rules in one step for a takeover.
 - Bodies that need over 256 MiB take turns at an api node. Beside four senders of such safety batches, the slowest of 100 small cuts took 0.92 s, and 4 of 27 batches got 429. A cut inside such a body is late in any case.

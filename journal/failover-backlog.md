@@ -60,6 +60,9 @@ The first version also bounded the apply lag of every follower of the majority, 
 | A control follower with 50% steal was up to 7 s behind in applying, while the other was current. It would soon have limited the operators for no gain in a failover | Its bound is one of memory |
 | The faster control follower was briefly 0.3 to 0.4 s behind. The limit was active in 2 of 31 samples, and refused no write | Its bound is 500 ms |
 
+Since then the controllers' reports wait for the followers' databases, from a lag of 5 s and for up to 1 s for each 64 KiB. We had left them out because a late failover is better than a lost record. But a controller merges
+its readings while a report is under way, and queues 32,768 events for each depot, so a slower answer loses nothing for a long time. The facts still wait only for the log.
+
 These changes have not run at that size.
 
 ## The catch-up
@@ -88,10 +91,12 @@ So the first changes gain nothing here. Whether lost heartbeats depose the leade
 [window of a site's uplink](early-updates.md), which keeps about 80 ms in the queue. Other entries bypass it, since a commit may wait for them. During the catch-up of 20 s of the peak, the slowest of 29 safety cuts
 in that zone's depots took 0.82 s without it and 0.28 s with it.
 
+The copy of the record database uses gRPC, whose window of 1 MiB is 2 s of 4 Mbit/s. A smaller window would slow every copy between zones, and a stream of another kind could not serve v0.5.0.
+So the socket under that call has the same window as a snapshot's. Only a unit test has measured it.
+
 ## What remains
 
-- The copy of the record database uses gRPC, so it is paced only at 32 MiB/s and by the yielding. It can put the 1 MiB of its stream's window into a queue.
-- Nothing bounds how far the record followers lag in applying. If both do, a failover of the record store waits for one of them, and their unapplied entries fill their memory. Status and the alert show it. Only fewer or cheaper reports would help.
+- The facts and the sites' reports do not wait for a record follower's database. One that cannot apply even those falls behind. Status and the alert show it.
 - A follower that cannot take even the minimum rate and the controllers' writes still falls behind. Status and the alert show it.
 - A follower that needs a snapshot limits nothing, since no rate would shorten that transfer.
 - A leader of v0.5.0 bounds no lag.

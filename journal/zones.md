@@ -91,3 +91,7 @@ Two faults appeared only in repeated losses:
 
 - A returning controller got its first depots at its registration, five round trips before distant gateways could reach it. Changes took 1.15 s. In a cluster with distant nodes, the first move now waits for the next step of the balancing.
 - Chargers whose owner and standby gateway were lost together were never told that they had one path left. The next loss, 10 s later, made them unreachable until it ended. A new owner now tells them.
+
+With those fixed, and the chargers' [probes of their only path](second-path.md#a-second-failure), 13 losses at 70 ms and 0.1% followed each other after about 9 s, with 2,400 chargers on 4 shared cores.
+No second loss was slower than a first, and no cut took over 0.71 s. Three had a change of 1.02, 1.06 and 1.12 s. By the logs, the lost controller expired 462, 359 and 718 ms after the loss, the last after an election of 637 ms.
+By the protocol, an increase then needs about seven more round trips: the commit, the claim, the fence, the confirmation, a neighbour's cut and the ceiling. No single wait remains whose removal would leave a margin.

@@ -59,14 +59,14 @@ func reserveDecodingMemory(ctx context.Context, byteCount int) error {
 	if r := getReservation(ctx); byteCount > maxConcurrentDecodingBytes {
 		// The slot for decoding is not needed meanwhile, and the turn replaces it.
 		endDecoding(ctx)
-		turns := r.budget.routineTurns
+		turns, key := r.budget.routineTurns, r.pool
 		if r.pool == token.RoleSafety || r.pool == adminRulesPool {
-			turns = r.budget.safetyTurns
+			turns, key = r.budget.safetyTurns, r.tokenID
 		}
 		waitCtx, cancel := context.WithTimeout(ctx, pacingTimeout)
 		defer cancel()
 		var err error
-		if r.releaseTurn, err = turns.Acquire(waitCtx, r.pool); err != nil {
+		if r.releaseTurn, err = turns.Acquire(waitCtx, key); err != nil {
 			return newProblem(http.StatusTooManyRequests, "the node is decoding other very large bodies; nothing was changed")
 		}
 	}

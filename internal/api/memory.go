@@ -66,7 +66,7 @@ var competingPools = map[string][]string{
 // what the others hold, never for its own size, so the largest one passes on an idle
 // node. Each pool can therefore exceed its limit by one request. See journal/api-memory.md.
 type memoryBudget struct {
-	// safetyTurns and routineTurns each admit one body above maxConcurrentDecodingBytes. Pools take turns.
+	// safetyTurns and routineTurns each admit one body above maxConcurrentDecodingBytes. Tokens take turns in the first, and pools in the second.
 	safetyTurns, routineTurns *fair.Limiter
 	// announceLargeRequest is called whenever a request above maxSmallRequestBytes grows. It must not block.
 	announceLargeRequest func()

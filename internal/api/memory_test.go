@@ -19,6 +19,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/client"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 // addLargeDepots makes the JSON of the topology larger than the kernel's socket buffers.
@@ -179,4 +180,41 @@ func TestDensestBatchesOfAllRolesExceedTheNodesMemoryByOneRequestAtMost(t *testi
 		}
 		requests.Wait()
 	})
+}
+
+// measureSafetyTurns decodes one very large body of each token for 2 s, and returns how long each has waited.
+func measureSafetyTurns(t *testing.T, tokenIDs ...string) []time.Duration {
+	waits := make([]time.Duration, len(tokenIDs))
+	synctest.Test(t, func(t *testing.T) {
+		budget, startTime := newMemoryBudget(), time.Now()
+		var requests sync.WaitGroup
+		for index, tokenID := range tokenIDs {
+			request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/rules:batch", nil)
+			admitted, refusal := budget.admitRequest(request, &operation{access: accessWriter}, &wire.Token{Id: tokenID, Role: token.RoleSafety})
+			require.Nil(t, refusal)
+			requests.Go(func() {
+				ctx := context.WithValue(t.Context(), reservationKey{}, admitted)
+				assert.NoError(t, reserveDecodingMemory(ctx, maxDecodedBytes))
+				waits[index] = time.Since(startTime)
+				time.Sleep(2 * time.Second)
+				admitted.releaseTo(usage{})
+				endDecoding(ctx)
+			})
+			synctest.Wait()
+		}
+		requests.Wait()
+	})
+	return waits
+}
+
+func TestVeryLargeSafetyBodyWaitsForOneOfAnotherTokensAtMost(t *testing.T) {
+	assert.Equal(t, 2*time.Second, measureSafetyTurns(t, "busy", "busy", "busy", "other")[3])
+}
+
+func TestVeryLargeSafetyBodiesDoNotWaitForEachOther(t *testing.T) {
+	var failure error
+	if delay := measureSafetyTurns(t, "first", "second")[1]; delay > time.Second {
+		failure = fmt.Errorf("the second body has waited for %v", delay)
+	}
+	knownbug.ExpectFailure(t, "large-safety-bodies-take-turns", "has waited for 2s", failure)
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"crypto/sha256"
+	"errors"
 	"log/slog"
 	"strconv"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/stream"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 // writeFixture is a leader with one write stream and one controller's session. Only applyLog commits entries.
@@ -250,4 +252,24 @@ func TestWritesBelowTheirShareOvertakeTheirLane(t *testing.T) {
 		lanes.enqueueProposal(submitted)
 	}
 	require.Equal(t, []*proposal{proposals[0], proposals[2], proposals[4], proposals[1], proposals[3]}, lanes.queues[laneOperator])
+}
+
+// Each api node judges the tokens' shares by its own writes, so another node marks none.
+func TestAFloodAtOneAPINodeGetsNoOtherTokenRefused(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		f := newWriteFixture(t)
+		f.passTime(timerInterval, true)
+		for range 5000 {
+			f.submitWrite(wire.Priority_PRIORITY_OPERATOR, newRuleWrite(1, nil))
+		}
+		other := newRuleWrite(1, nil)
+		other.TokenId, other.Priority = "other", wire.Priority_PRIORITY_OPERATOR
+		const sequence = 1 << 20
+		f.writes.handleBatch(&wire.WriteRequests{ClientId: 2, Requests: []*wire.WriteRequest{{Sequence: sequence, Write: other}}})
+		if f.passTime(3*time.Second, true); f.replies[sequence] == nil {
+			failure = errors.New("the other token's write was refused")
+		}
+	})
+	knownbug.ExpectFailure(t, "flood-at-another-api-node", "was refused", failure)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/handshake"
 	"github.com/veltra-depots/ampgrant/internal/common/pki/pkitest"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 const floodCount = 100
@@ -180,4 +181,25 @@ func TestClientThatHasGivenUpCostsNoHandshake(t *testing.T) {
 	require.ErrorIs(t, err, io.EOF)
 	require.False(t, queue.AdmitNext())
 	require.ErrorIs(t, <-result, handshake.ErrAbandoned)
+}
+
+func TestHandshakeWithoutATicketPassesAFloodThatLooksLikeIt(t *testing.T) {
+	for name, getHost := range map[string]func(int) string{"its own host": getOneHost, "new hosts": func(index int) string { return net.IPv4(198, 51, 100, byte(index)).String() }} {
+		t.Run(name, func(t *testing.T) {
+			var failure error
+			synctest.Test(t, func(t *testing.T) {
+				s := newServer(t)
+				c := s.connect(getOneHost(0), nil)
+				for index := 0; !c.isAdmitted && c.waitErr == nil; index += 2 {
+					s.connect(getHost(index), nil)
+					s.connect(getHost(index+1), nil)
+					s.AdmitNext()
+					time.Sleep(100 * time.Millisecond)
+					synctest.Wait()
+				}
+				failure = c.waitErr
+			})
+			knownbug.ExpectFailure(t, "handshake-flood-hides-a-client", "was not admitted within 4s", failure)
+		})
+	}
 }

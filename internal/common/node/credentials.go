@@ -56,7 +56,7 @@ func (t transportCredentials) ServerHandshake(plain net.Conn) (net.Conn, credent
 		secure, maxMessageBytes = t.node.siteQuotas.admitConnection(caller.DepotID, secure, socket), maxSiteMessageBytes
 	}
 	if slices.Contains(grpcProtocols, state.NegotiatedProtocol) {
-		return secure, info, nil
+		return socket.ExposeToCalls(secure), info, nil
 	}
 	t.streams.Serve(socket, secure, &peer.Peer{Addr: plain.RemoteAddr(), LocalAddr: plain.LocalAddr(), AuthInfo: info}, maxMessageBytes)
 	return nil, nil, credentials.ErrConnDispatched

@@ -194,3 +194,16 @@ func TestInputIsUnreadUntilTheReceiverTakesIt(t *testing.T) {
 	require.NoError(t, local.receiveMessage(&encodedMessage{}))
 	require.False(t, sender.HasUnreadInput())
 }
+
+func TestAFlushThatMustNotBlockKeepsToTheWindow(t *testing.T) {
+	local, _ := connectToPeer(t)
+	local.socket.window = Window{Measure: func() (Delivery, bool) { return Delivery{OutstandingBytes: 1 << 20}, true }}
+	_, err := local.socket.Write([]byte("entry"))
+	require.NoError(t, err)
+	for _, isBypassed := range []bool{false, true} {
+		local.socket.bypassesWindow.Store(isBypassed)
+		isEmpty, err := local.socket.flush(false)
+		require.NoError(t, err)
+		require.Equal(t, isBypassed, isEmpty)
+	}
+}

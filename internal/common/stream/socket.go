@@ -58,9 +58,10 @@ type Socket struct {
 	unsent []byte
 	// unsentBytes is the length of unsent, for readers that must not wait for a flush.
 	unsentBytes atomic.Int64
-	// window applies to a flush that may block, unless bypassesWindow is set.
+	// window applies to each flush, unless bypassesWindow is set.
 	window         Window
 	bypassesWindow atomic.Bool
+	pacesCalls     atomic.Bool
 }
 
 // NewSocket wraps a *net.TCPConn before its TLS handshake.
@@ -158,6 +159,9 @@ func (s *Socket) discardUnsentOnClose() {
 }
 
 func (s *Socket) Write(data []byte) (int, error) {
+	if s.pacesCalls.Load() {
+		return s.writePaced(data)
+	}
 	if !s.isBuffering {
 		return s.Conn.Write(data)
 	}
@@ -181,8 +185,15 @@ func (s *Socket) flush(mayBlock bool) (isEmpty bool, err error) {
 	pollErr := s.raw.Write(func(descriptor uintptr) (isDone bool) {
 		for err = nil; err == nil && len(rest) > 0; {
 			sentBytes := len(rest)
-			if mayBlock && !s.bypassesWindow.Load() {
+			switch {
+			case s.bypassesWindow.Load():
+			case mayBlock:
 				sentBytes = min(sentBytes, s.waitForRoomLocked())
+			default:
+				if sentBytes = min(sentBytes, s.window.GetRoom(false)); sentBytes == 0 {
+					err = syscall.EAGAIN
+					return true
+				}
 			}
 			sentBytes, err = socket.Write(int(descriptor), rest[:sentBytes])
 			s.window.ChargeBytes(sentBytes)

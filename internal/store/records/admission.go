@@ -11,16 +11,29 @@ import (
 )
 
 const (
-	// maxFailoverWait leaves the facts 1 to 6 MB/s, since their batches grow with their queues. The controllers' reports alone
-	// may be too much for a follower, and waiting facts enlarge the control state.
+	// maxFailoverWait leaves the facts 1 to 6 MB/s, since their batches grow with their queues, and each controller 64 kB/s.
+	// Waiting facts enlarge the control state, and a controller's queues are bounded.
 	maxFailoverWait          = time.Second
 	failoverRoomPollInterval = 10 * time.Millisecond
 )
 
-// waitForFailoverRoom delays the stores' batches while a follower that a failover needs is behind. If that lasts,
-// the control state's queues make routine writes wait. Other commands come from queues that overflow. See journal/failover-backlog.md.
-func waitForFailoverRoom(ctx context.Context, measureRoom func() int, caller pki.Peer, commands []*wire.RecordCommand) error {
-	if caller.Role != pki.RoleStore || !slices.ContainsFunc(commands, func(command *wire.RecordCommand) bool { return command.GetBatch() != nil }) {
+// roomMeter is the part of a replica.Replica that follows the lags of the followers that a failover needs.
+type roomMeter interface {
+	MeasureFailoverRoom() int
+	MeasureApplyRoom() int
+}
+
+// waitForFailoverRoom delays the stores' batches while the log of such a follower is behind, and the controllers' reports, which are most
+// of the work, while its database is. The control state's queues then make routine writes wait, and a controller merges
+// its readings. A charger or a client waits for each other command. See journal/failover-backlog.md.
+func waitForFailoverRoom(ctx context.Context, meter roomMeter, caller pki.Peer, commands []*wire.RecordCommand) error {
+	var measureRoom func() int
+	switch {
+	case caller.Role == pki.RoleStore && slices.ContainsFunc(commands, func(command *wire.RecordCommand) bool { return command.GetBatch() != nil }):
+		measureRoom = meter.MeasureFailoverRoom
+	case caller.Role == pki.RoleController && len(commands) > 0:
+		measureRoom = meter.MeasureApplyRoom
+	default:
 		return nil
 	}
 	for deadline := time.Now().Add(maxFailoverWait); measureRoom() <= 0 && time.Now().Before(deadline); {

@@ -12,6 +12,24 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
+type fakeRoomMeter struct {
+	logLagEnd, applyLagEnd time.Time
+}
+
+func (m fakeRoomMeter) MeasureFailoverRoom() int { return int(time.Since(m.logLagEnd)) + 1 }
+func (m fakeRoomMeter) MeasureApplyRoom() int    { return int(time.Since(m.applyLagEnd)) + 1 }
+
+func TestOnlyTheControllersReportsWaitForALaggingDatabase(t *testing.T) {
+	commands := []*wire.RecordCommand{{Kind: &wire.RecordCommand_Batch{Batch: &wire.RecordBatch{}}}}
+	for role, expectedWait := range map[pki.Role]time.Duration{pki.RoleController: maxFailoverWait, pki.RoleStore: 0, pki.RoleSite: 0, pki.RoleGateway: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			start := time.Now()
+			require.NoError(t, waitForFailoverRoom(t.Context(), fakeRoomMeter{start, start.Add(time.Hour)}, pki.Peer{Role: role}, commands))
+			assert.Equal(t, expectedWait, time.Since(start), role)
+		})
+	}
+}
+
 func TestOnlyTheStoresBatchesWaitForALaggingFollower(t *testing.T) {
 	batch := &wire.RecordCommand{Kind: &wire.RecordCommand_Batch{Batch: &wire.RecordBatch{}}}
 	for name, test := range map[string]struct {
@@ -26,8 +44,8 @@ func TestOnlyTheStoresBatchesWaitForALaggingFollower(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			start := time.Now()
-			measureRoom := func() int { return int(time.Since(start)-test.lagDuration) + 1 }
-			require.NoError(t, waitForFailoverRoom(t.Context(), measureRoom, pki.Peer{Role: test.role}, []*wire.RecordCommand{test.command}))
+			meter := fakeRoomMeter{start.Add(test.lagDuration), start}
+			require.NoError(t, waitForFailoverRoom(t.Context(), meter, pki.Peer{Role: test.role}, []*wire.RecordCommand{test.command}))
 			assert.Equal(t, test.expectedWait, time.Since(start), name)
 		})
 	}

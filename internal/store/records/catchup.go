@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/common/stream"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
 	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
@@ -144,6 +145,7 @@ func (r *chunkReader) Read(buffer []byte) (int, error) {
 
 // serveCopy gives up on a receiver that takes nothing, which would otherwise keep the database open and the spool growing.
 func (g *group) serveCopy(chunks rpc.Records_ExportServer) error {
+	stream.PaceCalls(chunks.Context())
 	writer := &chunkWriter{chunks, rate.NewLimiter(copyBytesPerSecond, maxFrameBytes+frameHeaderBytes), time.NewTimer(copyStallTimeout)}
 	// Only the handler's return unblocks a Send.
 	result := make(chan error, 1)

@@ -134,7 +134,7 @@ func (s service) receiveBatches(ctx context.Context, term *leaderTerm, stream rp
 		if caller.Role == pki.RoleController {
 			reportBytes = sizeBytes
 		}
-		if err := waitForFailoverRoom(ctx, term.group.replica.MeasureFailoverRoom, caller, accepted); err != nil {
+		if err := waitForFailoverRoom(ctx, term.group.replica, caller, accepted); err != nil {
 			return err
 		}
 		if batch.results, err = term.submitRequest(ctx, identity, accepted, reportBytes, requests.IsClosing); err != nil {

@@ -202,7 +202,7 @@ func (p *peerLink) takeEnvelope(buffer *[]byte) (envelope *replicapb.Envelope, i
 			if envelope == nil {
 				envelope = p.replica.newEnvelope()
 			}
-			*buffer, isCatchUp = addMessage(envelope, message, *buffer), isCatchUp || hasOldEntries(message.Raft)
+			*buffer, isCatchUp = addMessage(envelope, message, *buffer), isCatchUp || hasOldEntries(message.Raft, p.replica.commitIndex.Load())
 		default:
 			return envelope, isCatchUp
 		}
@@ -210,9 +210,10 @@ func (p *peerLink) takeEnvelope(buffer *[]byte) (envelope *replicapb.Envelope, i
 	return envelope, isCatchUp
 }
 
-// hasOldEntries reports whether message, which may be nil, starts with an entry that was committed without its receiver.
-func hasOldEntries(message *raftpb.Message) bool {
-	return len(message.GetEntries()) > 0 && message.GetIndex() < message.GetCommit()
+// hasOldEntries reports whether message, which may be nil, starts with an entry that was committed without its receiver,
+// also while it waited in the link's queue.
+func hasOldEntries(message *raftpb.Message, commitIndex uint64) bool {
+	return len(message.GetEntries()) > 0 && message.GetIndex() < max(message.GetCommit(), commitIndex)
 }
 
 // addMessage returns buffer with the encoding of message appended, to which envelope then refers.

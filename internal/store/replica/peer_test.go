@@ -92,3 +92,9 @@ func TestOnlyCommittedEntriesArePacedAndThoseOfEndedTermsAreDropped(t *testing.T
 		assert.Equal(t, test.isCatchUp, isCatchUp, name)
 	}
 }
+
+func TestEntriesThatAreCommittedInTheQueueArePaced(t *testing.T) {
+	message := &raftpb.Message{Index: new(uint64(100)), Commit: new(uint64(100)), Entries: []*raftpb.Entry{{}}}
+	require.False(t, hasOldEntries(message, 100))
+	require.True(t, hasOldEntries(message, 101))
+}

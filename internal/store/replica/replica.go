@@ -64,6 +64,7 @@ type Replica struct {
 	steadyClock atomic.Pointer[clocksync.Steady]
 	proof       atomic.Int32
 	term        atomic.Uint64
+	commitIndex atomic.Uint64
 	// lacksSpace is the core's at the latest check. hasSnapshotFailed is set while snapshots do not fit on the disk.
 	lacksSpace, hasSnapshotFailed atomic.Bool
 
@@ -249,6 +250,7 @@ func (r *Replica) updateCore(change func(), links []*peerLink) []*peerLink {
 	r.publishSteadyClock()
 	r.proof.Store(int32(r.core.GetProof()))
 	r.term.Store(r.core.GetTerm())
+	r.commitIndex.Store(r.core.GetCommitIndex())
 	links = r.queueMessages(r.core.TakeMessages(), links)
 	if r.core.HasWrite() {
 		wait.Notify(r.writeSignal)

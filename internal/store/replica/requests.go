@@ -173,3 +173,10 @@ func (r *Replica) MeasureBurstRoom() int {
 	defer r.mutex.Unlock()
 	return r.core.GetBurstRoom()
 }
+
+// MeasureApplyRoom is MeasureFailoverRoom for the lags of the followers' state machines alone.
+func (r *Replica) MeasureApplyRoom() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.core.GetApplyRoom()
+}

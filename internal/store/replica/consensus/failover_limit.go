@@ -24,6 +24,8 @@ const burstMarginBytes = 64 << 10
 const (
 	// A state machine lags further in a snapshot or a collection than a log does, and gains faster once the leader has failed.
 	maxLogLagTimeouts, maxApplyLagTimeouts = 1, 2
+	// maxSeparateApplyLagTimeouts replaces the second with Config.LimitsOnlyLogLag. It is above the stalls of a database.
+	maxSeparateApplyLagTimeouts = 10
 	// lagOnsetTimeouts is how long a lag must last. A lost packet or a burst causes a shorter one.
 	lagOnsetTimeouts = 2
 	// limitReleaseTimeouts is how long a limit outlasts the lag and any lack of credit.
@@ -54,8 +56,20 @@ type failoverLimit struct {
 // GetFailoverRoom returns how many bytes a leader may propose without letting a follower that a failover
 // needs fall further behind. It is math.MaxInt unless one lags. Propose does not enforce it.
 func (n *Node) GetFailoverRoom() int {
+	if n.config.LimitsOnlyLogLag {
+		return getLeastRoom(n.proposals.failoverLimits[:1])
+	}
+	return getLeastRoom(n.proposals.failoverLimits[:])
+}
+
+// GetApplyRoom is GetFailoverRoom for the lags of the state machines alone.
+func (n *Node) GetApplyRoom() int {
+	return getLeastRoom(n.proposals.failoverLimits[1:])
+}
+
+func getLeastRoom(limits []failoverLimit) int {
 	roomBytes := math.MaxInt
-	for _, limit := range &n.proposals.failoverLimits {
+	for _, limit := range limits {
 		if limit.isActive {
 			roomBytes = min(roomBytes, int(limit.creditBytes))
 		}
@@ -97,10 +111,11 @@ func (n *Node) updateFailoverLimits() {
 	}
 	log, successor, spare := stored[majorityCount-1], applied[0], applied[majorityCount-1]
 	n.updateFailoverLimit(&limits[0], log, log.lag > maxLogLagTimeouts*timeout)
+	maxApplyLag := maxApplyLagTimeouts * timeout
 	if n.config.LimitsOnlyLogLag {
-		return
+		maxApplyLag = maxSeparateApplyLagTimeouts * timeout
 	}
-	n.updateFailoverLimit(&limits[1], successor, successor.lag > maxApplyLagTimeouts*timeout)
+	n.updateFailoverLimit(&limits[1], successor, successor.lag > maxApplyLag)
 	n.updateFailoverLimit(&limits[2], spare, n.applier.appliedBytes-n.lags.estimateBytes(spare.index) > cmp.Or(n.config.MaxUnappliedFollowerBytes, defaultMaxUnappliedFollowerBytes))
 }
 

@@ -158,6 +158,19 @@ func TestBurstIsAdmittedAtTheRateOfTheFollowerThatAFailoverNeeds(t *testing.T) {
 	}
 }
 
+func TestApplyRoomBoundsTheStateMachinesOfAGroupThatLimitsOnlyItsLog(t *testing.T) {
+	s := newLoadScenario(t, 3)
+	s.leader.process.config.LimitsOnlyLogLag = true
+	s.followers[0].applyBytesPerSecond, s.followers[1].applyBytesPerSecond = loadBytesPerSecond/2, loadBytesPerSecond/2
+	for deadline := s.now + 20*time.Second; s.now < deadline; s.runFor(2 * stepInterval) {
+		require.Equal(t, math.MaxInt, s.leader.process.GetFailoverRoom())
+		if s.leader.process.GetApplyRoom() > 0 {
+			s.propose(s.leader)
+		}
+	}
+	assert.InDelta(t, maxSeparateApplyLagTimeouts*electionTimeout.Seconds(), s.getMemberStatus(s.followers[0]).Lag.Seconds(), 1.5)
+}
+
 func TestLagHistoryKeepsItsOldestSample(t *testing.T) {
 	var history lagHistory
 	for index := range 10 * maxLagSampleCount {

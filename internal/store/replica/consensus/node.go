@@ -46,7 +46,7 @@ type Config struct {
 	FollowerRetainedBytes int
 	// MaxUnappliedFollowerBytes, from which GetFailoverRoom follows any follower of a failover's majority, defaults to 1 GiB.
 	MaxUnappliedFollowerBytes int
-	// LimitsOnlyLogLag is set if the proposals that GetFailoverRoom can hold back cause little of the state machine's work.
+	// LimitsOnlyLogLag is set if the proposals that GetFailoverRoom can hold back cause little of the state machine's work. GetApplyRoom is for the others.
 	LimitsOnlyLogLag bool
 	// ComparesStates is set if the caller records checksums. The node is then not ready without a Proof.
 	ComparesStates bool
@@ -143,6 +143,11 @@ func (n *Node) GetClusterID() string {
 // GetTerm returns the highest term that the node has seen.
 func (n *Node) GetTerm() uint64 {
 	return n.log.hardState.GetTerm()
+}
+
+// GetCommitIndex returns the highest index that this node knows to be committed.
+func (n *Node) GetCommitIndex() uint64 {
+	return n.log.hardState.GetCommit()
 }
 
 // GetLog returns the index of the snapshot and all entries after it, committed or not.

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"crypto/rand"
 	"io"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/store/replica/consensus"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 // createSmallDirectory is createDirectory on a file system of its own. fillDisk takes all its free space.
@@ -81,4 +83,16 @@ func TestSnapshotThatDoesNotFitLeavesAWorkingLog(t *testing.T) {
 	stored, err := d.reload(func() {})
 	require.NoError(t, err)
 	require.Len(t, stored.Entries, 9)
+}
+
+func TestSnapshotKeepsItsSpaceWhileAnotherProcessFillsTheDisk(t *testing.T) {
+	d, fillDisk := createSmallDirectory(t)
+	d.requireFull(false)
+	fillDisk()
+	_, err := d.SaveSnapshot(&replicapb.SnapshotHeader{Last: &replicapb.EntryID{Term: 1, Index: 9}}, func(output io.Writer) error {
+		fillDisk()
+		_, err := io.CopyN(output, rand.Reader, 4<<20)
+		return err
+	})
+	knownbug.ExpectFailure(t, "reserve-is-taken-during-a-snapshot", "no space left on device", err)
 }
