@@ -122,3 +122,12 @@ Six runs of `chaos --scale 0.005 --controllers 3 --duration 7m` (seeds 101 to 10
 feeder's total was enforced. None of 155,644 sums exceeded a total. In the three histories that were kept, the three depots had three
 owners for 36% of the time and two for 63%. Four faults missed P7 in other depots, on a machine with a load average of 130.
 The simulation catches each of six mutations of S16.
+
+## Why two of those limits remain
+
+**Phases.** A depot's L1 need not be the feeder's L1: installers rotate the phases on purpose, and the topology has no field for that. For two depots that load different phases of their own, some wiring puts both on one conductor.
+So any division by phase can exceed a total on a topology that is true. A fix needs a new field for each depot's rotation.
+
+**Readings across depots.** A grant that uses what a reading frees must end with that reading, 10 s after its confirmation (S17). Another depot's owner does not have the reading, and its chargers keep their leases for 30 s, and their fallbacks for ever.
+We considered lending that current only while the maxima alone exceed the total, which then never reads `enforced` anyway. But vehicles would stop at one ampere below that sum and run at one above it, and a load's rise would exceed the feeder
+by an amount that no `max_overload_percent` bounds. A safe fix sends every reading to the owners of all depots under the total, and gives each budget a worst-case share. That was not built.

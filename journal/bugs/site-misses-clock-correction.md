@@ -9,3 +9,5 @@
 
 **No fix is possible** for the site's own caps. It receives nothing in the outage, whether or not the clock is corrected. Without a correction it must end the cap on time, or a daytime cap lasts all night (D10).
 Its wall clock is no evidence: a correction shows that all servers had shared an error, and an offline machine has no better source. So the exemption stays, and `TestKnownFaultOfAStepBackThatASiteMisses` shows the fault without it.
+
+Such a cap reads neither `secured` nor `enforced` meanwhile. Only the site can answer for it, and only after a confirmation that it has requested since the query. That confirmation carries the correction.

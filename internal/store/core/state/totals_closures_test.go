@@ -34,9 +34,23 @@ func TestCeilingsOfAClosedSitePauseNoVehicleAndProveNoTotal(t *testing.T) {
 	assert.False(t, h.readTotal().IsEnforced)
 }
 
-func TestLoweredTotalCountsWhatAClosedSiteHeld(t *testing.T) {
-	h := newClosedSiteHarness(t)
-	h.requireSaved(newRuleWrite("utility", "feeder", newTotal(53)))
+// No report has shown that such a total holds, so the reachable chargers make room for all that the silent one may draw.
+func TestTotalThatIsNewerThanAClosureCountsItsCeilings(t *testing.T) {
+	for _, ruleID := range []string{"feeder", "second"} {
+		h := newClosedSiteHarness(t)
+		h.requireSaved(newRuleWrite("utility", ruleID, newTotal(61)))
+		h.reportAfterClosure(26)
+		south := h.getDepot("south").rules[wire.GetBudgetID(ruleID)]
+		assert.False(t, south.FitsMinimums, ruleID)
+		assert.LessOrEqual(t, max(*south.MaxAmps, south.KeptAmps), int32(61-32), ruleID)
+	}
+}
+
+func TestClosureExcusesNothingUnderATotalThatHasNotHeld(t *testing.T) {
+	h := newSiteTotalHarness(t)
+	h.divideEqually(newTotal(60))
+	h.requireSaved(newRuleWrite("utility", "feeder", newTotal(56)))
+	h.requireSaved(&wire.Write{TokenId: "admin", Change: &wire.Write_CloseSiteDepotId{CloseSiteDepotId: "north"}})
 	h.reportAfterClosure(26)
 	assert.False(t, h.getBudget("south").FitsMinimums)
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // A site's successor counts each charger at its max_amps until that answers (D8). But the site has kept their sum within
-// what it held of each total (D9), and no limit rises meanwhile without headroom. So the rest of those ceilings pauses no vehicle (P8).
+// what it held of each total (D9), and no limit rises meanwhile without headroom. So under a total that held then, the rest of those ceilings pauses no vehicle (P8).
 
 // NoteClosure follows the closure of the depot's delegation.
 func (v *Divider) NoteClosure(d *fleet.Depot) {
@@ -17,7 +17,17 @@ func (v *Divider) NoteClosure(d *fleet.Depot) {
 	}
 	for _, total := range v.Table.List {
 		// An earlier closure's amount stays, since this site may still have counted the same ceilings.
-		if budget := total.FindBudget(d.ID); budget != nil && !budget.IsScheduled && budget.ReportedVersion != 0 && budget.ClosedSiteAmps == nil {
+		budget := total.FindBudget(d.ID)
+		if budget == nil || budget.IsScheduled || budget.ReportedVersion == 0 || budget.ClosedSiteAmps != nil {
+			continue
+		}
+		heldAmps := total.ListHeldAmps()
+		for index, other := range total.Budgets {
+			if other.ClosedSiteAmps != nil {
+				heldAmps[index] = min(heldAmps[index], *other.ClosedSiteAmps)
+			}
+		}
+		if v.MeasureTotalExcess(total, heldAmps) == nil {
 			budget.ClosedSiteAmps = new(budget.HeldAmps)
 		}
 	}

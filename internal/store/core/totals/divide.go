@@ -61,6 +61,8 @@ func (v *Divider) planBudgetsBy(list []*Total, newEstimate func(*fleet.Depot) *d
 	plan, isFirstDivision := &BudgetPlan{nextMicros: rulebook.Never}, v.Fleet.IsReplaying(migrate.FirstDivision)
 	var claims []*division.Claim
 	hasPreviousAmps := map[*division.Claim]bool{}
+	// closureExcuses has the least that any budget of a claim excuses.
+	closureExcuses := map[*division.Claim]int32{}
 	activeClaims, estimates := map[string]*division.Claim{}, map[string]*depotEstimate{}
 	for _, total := range list {
 		firstLimit, schedule, demandLead := len(plan.limits), total.Rule.GetSchedule(), v.getDemandLead(total)
@@ -93,7 +95,9 @@ func (v *Divider) planBudgetsBy(list []*Total, newEstimate func(*fleet.Depot) *d
 				claim.StageAmps = depot.newClaim(budget, true).StageAmps
 			}
 			depot.excuseEstimates(claim, budget)
-			claim.UnconfirmedAmps = max(claim.UnconfirmedAmps, depot.updateClosedSiteAmps(claim, budget))
+			if amps := depot.updateClosedSiteAmps(claim, budget); amps > 0 && len(claim.Weights) == 0 || amps < closureExcuses[claim] {
+				closureExcuses[claim] = amps
+			}
 			if len(claim.Weights) == 0 {
 				claims, claim.AlwaysTakesFixed, claim.CannotRise = append(claims, claim), !isFirstDivision, !isFirstDivision && v.Host.IsDepotUnconfirmed(depot.ID)
 				claim.KeepsOnlyMinimums = !v.Fleet.IsReplaying(migrate.SecondDivision) && !claim.CannotRise
@@ -118,6 +122,9 @@ func (v *Divider) planBudgetsBy(list []*Total, newEstimate func(*fleet.Depot) *d
 			})
 		}
 		v.reserveSiteParts(plan.limits, plan.Entries[firstEntry:])
+	}
+	for _, claim := range claims {
+		claim.UnconfirmedAmps = max(claim.UnconfirmedAmps, closureExcuses[claim])
 	}
 	spare := append(division.Free(nil), plan.limits...)
 	if !v.Fleet.IsReplaying(migrate.NoKeptAmps) {

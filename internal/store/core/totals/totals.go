@@ -170,7 +170,7 @@ func (v *Divider) buildTotal(rule *wire.Rule, previous *Total, depots []*fleet.D
 		}
 		budget.IsScheduled = !isActive
 		if old != nil && rule.Version != previous.Rule.Version {
-			budget.Version, budget.HeldInBackup = 0, false
+			budget.Version, budget.HeldInBackup, budget.ClosedSiteAmps = 0, false, nil
 		}
 		built.Budgets = append(built.Budgets, budget)
 	}
