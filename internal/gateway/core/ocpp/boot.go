@@ -83,6 +83,7 @@ func (s *Session) sendReply(now time.Time, action string, reply codec.Frame) {
 	isBoot := action == codec.ActionBoot
 	if reply.Type == codec.TypeResult && (isBoot || action == "Heartbeat") {
 		reply.Payload = codec.StampTime(now, isBoot, reply.Payload)
+		s.clock.setAt = now
 		if isBoot || s.clock.offsetSeconds != 0 {
 			s.clock.readingDueAt = now
 		}

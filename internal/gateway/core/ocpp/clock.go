@@ -46,6 +46,8 @@ type clockState struct {
 	lacksClock    bool
 	offsetSeconds int64
 	correctedAt   time.Time
+	// setAt is when the charger was last sent the time.
+	setAt time.Time
 	// isCorrecting is set from a correction until the offset is 0.
 	isCorrecting bool
 	isStuck      bool
@@ -188,6 +190,7 @@ func (s *Session) recordReading(now time.Time, r *reading, schedule compositeSch
 	c.printsOtherTime = c.printsOtherTime || !schedule.start.IsZero() && s.followsUTC(r, schedule)
 	c.anchor = r.sentAt.Unix()
 	c.lacksClock = c.printsOtherTime || !s.showsClock(r, schedule.start)
+	wasAhead := c.offsetSeconds > 0
 	c.offsetSeconds = 0
 	c.schedule = schedule
 	c.readAt, c.anchoredAt = r.sentAt, now
@@ -204,6 +207,10 @@ func (s *Session) recordReading(now time.Time, r *reading, schedule compositeSch
 		if schedule.start.Before(r.sentAt.Add(-maxClockOffset)) || schedule.start.After(now.Add(maxClockOffset)) {
 			c.offsetSeconds = schedule.start.Unix() - now.Unix()
 		}
+	}
+	if t := &c.timestamps; c.offsetSeconds > 0 && !wasAhead && t.candidate.Abs() <= metering.MaxSampleAge && !t.candidateAt.IsZero() {
+		// The right timestamps are from before the clock's jump.
+		t.candidate, t.candidateAt, t.isCandidateSteady = -time.Duration(c.offsetSeconds)*time.Second, now, false
 	}
 	if c.lacksClock && now.Add(-c.timestamps.confirmed).Before(profile.GuardStart) && c.timestamps.candidate > zoneStep {
 		// Only the timestamps of its messages show that the clock is unset.

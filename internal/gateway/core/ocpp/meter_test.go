@@ -354,3 +354,17 @@ func TestMeanOfAnEndedTransactionIsNotAddedToTheSampleOfAnother(t *testing.T) {
 	h.receiveSamples(2, `{"measurand":"Current.Import","context":"Trigger","value":"20"}`)
 	require.EqualValues(t, 20, h.status.Ocpp.GetMeasuredAmps())
 }
+
+func TestQueuedSampleOfAClockThatIsAheadIsNotTakenForALiveOne(t *testing.T) {
+	for _, offset := range []time.Duration{27 * time.Second, 70 * time.Minute} {
+		for age, isUsable := range map[time.Duration]bool{0: true, offset - 5*time.Second: false, offset: false} {
+			h := newHarness(t, codec.Version16, withQuirks(ocppcharger.StuckClock, ocppcharger.LacksTrigger))
+			h.charger.StepClock(offset)
+			h.sendGrant(20, 20)
+			h.advance(15 * time.Second)
+			h.receive(`[2,"a","MeterValues",{"connectorId":1,"meterValue":[{"timestamp":%q,"sampledValue":[%s]}]}]`,
+				codec.FormatTime(h.now.Add(offset-age)), formatSample("Current.Import", "Outlet", 16))
+			require.Equal(t, isUsable, h.status.Ocpp.MeasuredAmps != nil, "offset %v, age %v", offset, age)
+		}
+	}
+}

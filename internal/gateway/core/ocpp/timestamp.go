@@ -94,11 +94,22 @@ func (c *clockState) convertTimestamp(now, timestamp time.Time) time.Time {
 
 // correctTimestamp is convertTimestamp without learning from the message.
 func (c *clockState) correctTimestamp(now, timestamp time.Time) time.Time {
-	t, skew := &c.timestamps, now.Sub(timestamp)
-	for _, correction := range []time.Duration{0, t.confirmed, -time.Duration(c.offsetSeconds) * time.Second} {
+	t, skew, offset := &c.timestamps, now.Sub(timestamp), time.Duration(c.offsetSeconds)*time.Second
+	if skew.Abs() <= metering.MaxSampleAge && c.isAheadInMessages() {
+		return timestamp.Add(-offset) // It has waited in the charger for about as long as the clock is ahead.
+	}
+	for _, correction := range []time.Duration{0, t.confirmed, -offset} {
 		if (skew - correction).Abs() <= metering.MaxSampleAge {
 			return timestamp.Add(correction)
 		}
 	}
 	return timestamp.Add(t.confirmed)
+}
+
+// isAheadInMessages reports whether the timestamps are as far ahead as the latest reading. Some models print their local time only in that.
+func (c *clockState) isAheadInMessages() bool {
+	t, offset := &c.timestamps, time.Duration(c.offsetSeconds)*time.Second
+	mayBeZone := offset > zoneStep/2 && (offset-offset.Round(zoneStep)).Abs() <= metering.MaxSampleAge
+	areTimestampsRight := t.isCandidateSteady && t.candidate.Abs() <= metering.MaxSampleAge
+	return offset > 0 && !mayBeZone && !areTimestampsRight && (c.isStuck || c.readAt.Sub(c.setAt) >= 0)
 }
