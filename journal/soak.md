@@ -158,3 +158,19 @@ It saved 2,250,593 changes with no failed write, no expired lease and no violati
 
 Only the stores grow, by 146 MiB each, and by 1 MiB each in the last three minutes. The idempotency keys reach their limit after eight minutes at this rate, and are probably most of it.
 If that growth does not depend on the fleet's size, it adds 7.5 KiB a charger at 60,000. That was not measured.
+
+## With sites, OCPP and billing
+
+The independent test of the operator's tools, run by a model, loaded 3910687e for 30 minutes on four shared cores: 28 depots, 3 site nodes, a CSMS, totals, meters, departures, edits and event streams.
+
+| MiB | Minutes 0 to 5 | 5 to 10 | 25 to 30 |
+|---|---|---|---|
+| The leading store: RSS, lowest heap | 129, 26 | 166, 50 | 202, 74 |
+| A follower: RSS, lowest heap | 110, 20 | 138, 37 | 132, 40 |
+| A controller, a gateway, an api node, a site: RSS | 57, 54, 62, 59 | 61, 57, 67, 63 | 60, 58, 63, 62 |
+
+Goroutines, open files and metric series had no trend. The leader's heap was still rising, by 1.3 MB of Raft entries a minute, whose bound is 40 MiB.
+The run does not show that bound. In another, with 540,000 writes in 34 s, that heap moved between 59 and 104 MiB without a trend.
+
+Ratings, leases, 47,173 acknowledged writes, the audit trail and 40,666 billing messages passed their checks. The checker timed out before events, statuses and the history.
+It flagged 19 sessions, of which the four that were read overlap a charger's injected outage.
