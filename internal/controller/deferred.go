@@ -54,8 +54,9 @@ type largeUpdates struct {
 	depotRevisions map[string]uint64
 }
 
+// isLargeUpdate includes an edit that keeps the rules, since those are all indexed again.
 func isLargeUpdate(update *wire.DepotUpdate) bool {
-	return update.DeferredNumber != 0 || update.CountItems() > maxInlineItemCount
+	return update.DeferredNumber != 0 || update.KeepsRules || update.CountItems() > maxInlineItemCount
 }
 
 // addUpdate precedes the change of d.events.receivedRevision for header.

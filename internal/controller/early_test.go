@@ -70,3 +70,14 @@ func TestConfirmationsOvertakeOnlyRoutineUpdatesAndAnswerNoQuery(t *testing.T) {
 		f.requireDepot("north", 32, 3, true)
 	})
 }
+
+func TestTheReceiverDoesNotIndexTheRulesThatAnEditKeeps(t *testing.T) {
+	runDeferralTest(t, func(f *deferralFixture) {
+		f.receiveUpdates(newCapUpdate("north", 2, 20))
+		edit := newAssignment("north", 1)
+		edit.Revision, edit.Assignment.EditRevision, edit.ReplaceRules, edit.KeepsRules = 3, 3, false, true
+		require.Nil(t, f.applyDepotUpdate(edit, f.wideRules.Load(), false), "the receiver has applied the edit")
+		f.receiveUpdates()
+		f.requireDepot("north", 20, 3, true)
+	})
+}
