@@ -1,6 +1,6 @@
 # `rule.enforced` could follow the deletion or replacement of its rule
 
-Found in the review of the event stream, by a model.
+It was listed among the known faults.
 
 **How it showed.** A report that reached the record store after a reader had passed the rule's next change was delivered behind that change.
 

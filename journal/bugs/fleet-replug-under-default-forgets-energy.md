@@ -6,6 +6,6 @@ Found by the independent test of the fleet's tools, run by a model.
 
 **Cause.** Sessions were remembered only by their departure, and the default is none.
 
-**Fix.** Those without a departure are remembered by their vehicle while it can continue them. One whose default time has passed counts for no later stay.
+**Fix.** Those without a departure are remembered by their [registered vehicle](fleet-shared-tag-under-default-reads-ready.md) while it can continue them. One whose default time has passed counts for no later stay.
 
 **Test.** `TestSessionsAddUpUnderTheDefault`, and the case of this name. **Cost.** None measured.

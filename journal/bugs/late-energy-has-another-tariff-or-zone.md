@@ -1,6 +1,6 @@
 # Late energy got the price of an earlier tariff, or the windows of a later time zone
 
-Found in the review of the tariff history, by a model.
+It was listed among the known faults.
 
 **How it showed.** A tariff that changed over 48 hours before an offline site returned did not apply until those last 48 hours. After a change of a depot's time zone, unreported energy was priced in the new one.
 

@@ -1,6 +1,6 @@
 # A former owner's late events were replaced by a `gap`
 
-Found in the review of the site's spool, by a model.
+It was listed among the known faults.
 
 **How it showed.** A site returned after a controller had served its depot. Its plugs, faults and risks were lost for every subject that the controller had reported.
 

@@ -1,6 +1,6 @@
 # Records read complete although a cut-off charger had not reported all sessions
 
-Found in the review of the energy records, by a model.
+It was listed among the known faults.
 
 **How it showed.** Three vehicles came and left at a cut-off charger. With firmware that keeps one ended session, or that has no session ids, the list and the depot's sum lacked them without any mark.
 

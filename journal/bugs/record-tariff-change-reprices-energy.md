@@ -18,4 +18,4 @@ Found by the independent tests of the fleet's tools and of the recorded load, ru
 
 **Cost.** Up to 64 former tariffs and 1,000 dated prices for each depot. Prices that are uploaded after their time no longer reach energy that is reported even later.
 
-**What remains.** The windows of a former tariff follow the depot's present time zone, and so do the present tariff's. A fix would add an element with the old zone to the history at such an edit, and was not built. `TestKnownFaultOfATimeZoneThatChangesBeforeAReport` is expected to fail.
+A [later fix](late-energy-has-another-tariff-or-zone.md) added the time zones to that history.

@@ -1,6 +1,6 @@
 # A site node's unsent sessions were dropped after their charger had moved
 
-Found in the review of the site's spool, by a model.
+It was listed among the known faults.
 
 **How it showed.** Two chargers served their first vehicles at an offline site, which failed, and then moved to another depot. Of 18, 9 and 28 Wh, each lacked the first session.
 

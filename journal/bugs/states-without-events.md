@@ -1,6 +1,6 @@
 # Totals, brief faults and many caps had no events
 
-Found in the review of the known faults, by a model.
+It was listed among the limits of the event stream.
 
 **How it showed.** A total never had `rule.enforced`. A connector's fault between two rounds left no trace. A depot's first 1,000 caps hid all others, also those of a higher tier.
 

@@ -1,6 +1,6 @@
 # A single-phase vehicle was deferred like the others of its model, and read `on_track`
 
-Found in the review of the readiness promises, by a model.
+It was listed among the known faults.
 
 **How it showed.** A van with the declared battery and current of a measured three-phase van was deferred until one phase could no longer fill it.
 

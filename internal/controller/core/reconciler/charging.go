@@ -156,7 +156,7 @@ func (r *Reconciler) describeForPlan(index int) roster.Charger {
 		}
 	case charger.IsUncontrolled:
 		charger.HeldAmps = r.ledger.GetAccount(index).GetSteppedExposure()
-		charger.AssuredAmps = charger.HeldAmps
+		charger.AssuredAmps, charger.FollowsLimits = charger.HeldAmps, !c.progress.IsRefusing && !c.progress.Authority.IsOverdrawing()
 	}
 	return charger
 }

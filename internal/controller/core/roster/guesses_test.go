@@ -1,11 +1,14 @@
 package roster_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -18,13 +21,15 @@ func TestSessionsAddUpUnderTheDefault(t *testing.T) {
 	}{
 		"plugged in again":       {2, 0.1, "van", false, 2 * fullHourWh},
 		"after a takeover":       {2, 0.1, "van", true, 2 * fullHourWh},
+		"an unregistered tag":    {2, 0.1, "shared", false, 0},
 		"another vehicle":        {2, 0.1, "other", false, 0},
 		"away for an hour":       {2, 1, "van", false, 0},
 		"after the default time": {9.9, 0.2, "van", false, 0},
 	} {
 		f := newFixture(t, 48)
 		f.putDefault("")
-		connector := f.reportCharging("van", 2)
+		f.putItem(&wire.PlanningItem{Vehicle: &wire.Vehicle{Id: "van"}})
+		connector := f.reportCharging(strings.Replace(c.vehicleID, "other", "van", 1), 2)
 		f.computePlan()
 		f.hours = c.endHours
 		f.reportEnd(connector)
@@ -134,5 +139,92 @@ func TestStopOfOneVehicleMakesNoOtherOnTrack(t *testing.T) {
 		f.reportConnectors(1, f.newConnector(""))
 		f.reportCharging("", 2, state)
 		assert.Equal(t, expected, f.planDeparture("d").State, state)
+	}
+}
+
+func TestEachVehicleOfAStationIsJudgedByItsOwnPower(t *testing.T) {
+	for watts, expected := range map[int32]string{fullHourWh: "on_track", fullHourWh / 2: "unknown", fullHourWh / 3: "short"} {
+		f := newFixture(t, 48)
+		f.setOCPPModel(32, topology.OCPPModel{Connectors: 2})
+		f.putDeparture("first", 4, 3.5, &wire.Departure{ChargerId: "a", ConnectorId: 1})
+		f.putDeparture("second", 4, 3.5, &wire.Departure{ChargerId: "a", ConnectorId: 2})
+		first, second := f.newConnector(""), f.newConnector("")
+		first.PowerWatts, second.PowerWatts, f.chargers[0].LimitAmps = new(int32(fullHourWh)), &watts, 32
+		for _, f.hours = range []float64{0, 0.02} {
+			f.reportConnectors(0, first, second)
+		}
+		f.chargers[0].Demand.MaxAmps = 32
+		assert.Equal(t, []string{"on_track", expected}, []string{f.planDeparture("first").State, f.planDeparture("second").State}, "%d W", watts)
+	}
+}
+
+func TestCapThatEndsMakesNoUncontrolledChargerShort(t *testing.T) {
+	for _, c := range []struct {
+		endHours      float64
+		followsLimits bool
+		expected      string
+	}{{1, true, "unknown"}, {1, false, "short"}, {9, true, "short"}} {
+		f := newFixture(t, 48)
+		f.active = []*wire.Rule{{Id: "cap", Tier: "utility", Scope: &wire.Scope{Depot: "north"}, MaxAmps: new(int32(8)), EndUnixMicros: new(getMicros(c.endHours))}}
+		f.putDeparture("d", 8, 6, &wire.Departure{ChargerId: "a"})
+		f.chargers[0].LimitAmps, f.chargers[0].IsUncontrolled, f.chargers[0].FollowsLimits = 8, true, c.followsLimits
+		f.reportConnectors(0, f.newConnector(""))
+		assert.Equal(t, c.expected, f.planVehicle().State, c)
+	}
+}
+
+func TestStopAfterADeepCutIsNoEndOfCharging(t *testing.T) {
+	for limitAmps, expected := range map[unit.Amps]string{7: "unknown", 12: "ready"} {
+		f := newFixture(t, 48)
+		f.putDefault("")
+		connector := f.reportCharging("", 0.2).CloneVT()
+		f.chargers[0].LimitAmps = limitAmps
+		f.observeCharger(0)
+		connector.State = suspended
+		f.reportConnectors(0, connector)
+		assert.Equal(t, expected, f.planVehicle().State, "%d A", limitAmps)
+	}
+}
+
+func TestChargingWithoutPowerOrEnergyIsAStop(t *testing.T) {
+	for energyWh, expected := range map[int64]string{0: "short", 500: "on_track"} {
+		f := newFixture(t, 48)
+		f.putDeparture("d", 8, 3, &wire.Departure{ChargerId: "a"})
+		connector := f.newConnector("")
+		connector.PowerWatts, f.chargers[0].LimitAmps = new(int32), 16
+		f.reportConnectors(0, connector.CloneVT())
+		f.hours, connector.Session.EnergyWh = 0.05, energyWh
+		f.reportConnectors(0, connector)
+		assert.Equal(t, expected, f.planVehicle().State, "%d Wh", energyWh)
+	}
+}
+
+func TestSuspensionThatBeginsAtZeroIsAPause(t *testing.T) {
+	f := newFixture(t, 48)
+	f.putDeparture("d", 8, 3, &wire.Departure{ChargerId: "a"})
+	connector := f.reportCharging("", 1).CloneVT()
+	connector.State = suspended
+	for _, c := range []struct {
+		limitAmps unit.Amps
+		expected  string
+	}{{0, "on_track"}, {16, "short"}, {0, "short"}} {
+		f.chargers[0].LimitAmps = c.limitAmps
+		f.reportConnectors(0, connector)
+		f.chargers[0].Demand.MaxAmps = 16
+		assert.Equal(t, c.expected, f.planVehicle().State, "%d A", c.limitAmps)
+	}
+}
+
+func TestUnregisteredTagThatIsPluggedInAgainIsUnknown(t *testing.T) {
+	for gapHours, expected := range map[float64]string{0.01: "unknown", 0.1: "short"} {
+		f := newFixture(t, 48)
+		f.putDefault("")
+		f.hours = 9
+		first := f.reportCharging("shared", 2)
+		first.Session.EndedAt, f.hours = getMicros(9), 9+gapHours
+		second := f.newConnector("shared")
+		second.EndedSessions = []*chargerpb.Session{first.Session}
+		f.reportConnectors(0, second)
+		assert.Equal(t, expected, f.planVehicle().State)
 	}
 }

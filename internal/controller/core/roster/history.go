@@ -82,36 +82,31 @@ func trimSessions(lists map[string][]*stay) {
 	}
 }
 
-// getVehicleName returns what continuesSession compares, or "" for a vehicle without a tag.
-func (s *stay) getVehicleName() string {
-	return cmp.Or(s.recognized.GetId(), string(s.vehicleKey))
-}
-
 // recallUnscheduledSessions fills d.memory.unscheduled. unmatched has those of ended that no earlier plan has seen with a departure.
 func (d *depot) recallUnscheduledSessions(ended []*stay, unmatched map[string]*stay, isPlugged map[string]bool) {
 	lists, isKnown := map[string][]*stay{}, map[string]bool{}
-	for name, sessions := range d.getPreviousMemory().unscheduled {
+	for vehicleID, sessions := range d.getPreviousMemory().unscheduled {
 		for _, s := range sessions {
 			if isKnown[s.id] = true; !isPlugged[s.id] {
-				lists[name] = append(lists[name], d.completeSession(s, unmatched[s.id]))
+				lists[vehicleID] = append(lists[vehicleID], d.completeSession(s, unmatched[s.id]))
 			}
 		}
 	}
 	for _, s := range ended {
-		if name := s.getVehicleName(); name != "" && unmatched[s.id] == s && s.departure == nil && s.endedAt != 0 && !isKnown[s.id] && !isPlugged[s.id] {
+		if vehicleID := s.recognized.GetId(); vehicleID != "" && unmatched[s.id] == s && s.departure == nil && s.endedAt != 0 && !isKnown[s.id] && !isPlugged[s.id] {
 			if leavesAt, exists := planning.FindDefaultDeparture(d.Items.GetSettings(), max(s.arrival, s.endedAt.Add(-maxOverstay)).ToTime(), d.location); exists {
 				s.leavesAt = convertTime(leavesAt)
 			}
-			lists[name] = append(lists[name], s)
+			lists[vehicleID] = append(lists[vehicleID], s)
 		}
 	}
 	trimSessions(lists)
 	isPresent := map[string]bool{}
 	for _, s := range d.stays {
-		isPresent[s.getVehicleName()] = true
+		isPresent[s.recognized.GetId()] = true
 	}
-	maps.DeleteFunc(lists, func(name string, sessions []*stay) bool {
-		return !isPresent[name] && d.Now.Sub(sessions[len(sessions)-1].endedAt) > maxSessionGap
+	maps.DeleteFunc(lists, func(vehicleID string, sessions []*stay) bool {
+		return !isPresent[vehicleID] && d.Now.Sub(sessions[len(sessions)-1].endedAt) > maxSessionGap
 	})
 	d.memory.unscheduled = lists
 }
@@ -176,12 +171,12 @@ func (s *stay) addEarlierEnergy(energyWh int64) {
 func (d *depot) recordPluggedSessions() {
 	for _, s := range d.stays {
 		// A vehicle that is not identified yet would pass for another one between two sessions of a stay.
-		switch name := s.getVehicleName(); {
+		switch vehicleID := s.recognized.GetId(); {
 		case s.lacksSession || d.isUnconfirmed(s):
-		case s.departure == nil && name != "":
+		case s.departure == nil && vehicleID != "":
 			// A session whose own departure has passed was for another stay.
-			earlier := slices.DeleteFunc(d.memory.unscheduled[name], func(other *stay) bool { return other.leavesAt != 0 && other.leavesAt <= s.arrival })
-			d.memory.unscheduled[name] = append(earlier, new(*s))
+			earlier := slices.DeleteFunc(d.memory.unscheduled[vehicleID], func(other *stay) bool { return other.leavesAt != 0 && other.leavesAt <= s.arrival })
+			d.memory.unscheduled[vehicleID] = append(earlier, new(*s))
 			s.addEarlierEnergy(s.sumEarlierEnergy(earlier))
 		case s.departure != nil:
 			earlier := d.memory.sessions[s.departure.Id]

@@ -110,3 +110,12 @@ func (d *depot) listRuleChanges(rules []*wire.Rule, end unit.StoreTime) (changes
 	slices.SortStableFunc(changes, func(a, b ruleChange) int { return cmp.Compare(a.time, b.time) })
 	return changes
 }
+
+// hasRisingCap reports whether a cap on the charger or one of its circuits is higher at some time before end than at present.
+func (d *depot) hasRisingCap(charger int, end unit.StoreTime) bool {
+	return slices.ContainsFunc(d.limitChanges, func(change chargeplan.LimitChange) bool {
+		isHigher := func(counter int32) bool { return change.Limits.Caps[counter] > d.limits.Caps[counter] }
+		return change.Start < end &&
+			(change.Limits.Chargers[charger].CapAmps > d.limits.Chargers[charger].CapAmps || slices.ContainsFunc(d.Layout.Chargers[charger].Counters, isHigher))
+	})
+}

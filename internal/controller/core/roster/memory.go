@@ -16,7 +16,7 @@ const completionLifetime = 12 * time.Hour
 type memory struct {
 	// sessions has each departure's sessions in time order, by departure id. Each has only its own energy, and is never modified.
 	sessions map[string][]*stay
-	// unscheduled has those without a departure in the same way, by getVehicleName, while a vehicle can continue them.
+	// unscheduled has those without a departure in the same way, by vehicle id, while they can be continued. Several vehicles may share a tag that is not registered.
 	unscheduled map[string][]*stay
 	// completions is by stay id.
 	completions map[string]completion

@@ -158,10 +158,16 @@ func (d *depot) recordModel(s *stay, wattsPerAmp int64) {
 	}
 }
 
+// isSettled reports whether the charger's vehicles have had the time to follow a limit above 0 A.
+func (d *depot) isSettled(charger int) bool {
+	c := &d.Chargers[charger]
+	return c.draw.limitAmps == c.LimitAmps && d.Instant.Sub(c.draw.limitSince) >= rampDuration && c.LimitAmps > 0
+}
+
 // addMeasurement sets session.MeasuredMilliamps and session.WattsPerAmp, as far as the measurements under the limit in force show them.
 func (d *depot) addMeasurement(session *chargeplan.Session, vehicleCount int) {
 	c, config := &d.Chargers[session.Charger], &d.Layout.Chargers[session.Charger]
-	if c.draw.limitAmps != c.LimitAmps || d.Instant.Sub(c.draw.limitSince) < rampDuration || c.LimitAmps == 0 {
+	if !d.isSettled(session.Charger) {
 		return
 	}
 	// The currents below are in terms of the station's limit, of which a single vehicle may get only a part.

@@ -109,6 +109,9 @@ func (d *depot) qualifyState(v *wire.VehicleReadiness, s *stay, unidentifiedInde
 	if v.State == StateShort && s.isDoubtful {
 		setUnknown(v, "it is not plugged in, and its last session may have been for an earlier departure")
 	}
+	if v.State == StateShort && s.mayBeReplugged && s.departure == nil && s.recognized == nil && !s.isFaulted {
+		setUnknown(v, "it may have had the previous session of its connector, but its tag is not registered")
+	}
 	switch {
 	case s.charger != noCharger && d.mayReconnect(s.charger) && v.State != StateReady && (v.State != StateOnTrack || !s.isPlugged):
 		setUnknown(v, fmt.Sprintf("charger %q does not answer", d.Layout.Chargers[s.charger].ID))
@@ -217,6 +220,8 @@ func (d *depot) addForecast(v *wire.VehicleReadiness, s *stay, g *group, planned
 		setShort(v, missingWh, shortfallNotPlugged)
 	case planned.Problem != "" || v.NeededWh == 0:
 		v.State, v.Problem = StateUnknown, cmp.Or(planned.Problem, "the needed energy is unknown")
+	case shortfallWh <= s.getToleranceWh() && d.lacksStationShare(s, g):
+		d.addStationForecast(v, s, g)
 	case shortfallWh <= s.getToleranceWh() && s.needsFastCharger:
 		setUnknown(v, "it has no charger yet, and some of the free ones are too slow for it")
 	case shortfallWh <= s.getToleranceWh() && (planned.IsShed || shortfallWh > 0 && planned.ShortfallReason == chargeplan.ShortfallCapacity):
@@ -227,6 +232,8 @@ func (d *depot) addForecast(v *wire.VehicleReadiness, s *stay, g *group, planned
 		setUnknown(v, "it has not drawn current yet, and has its need only if it uses as many phases as the other vehicles with its battery_kwh and max_amps")
 	case shortfallWh <= s.getToleranceWh():
 		v.State, v.ExpectedWh = StateOnTrack, v.NeededWh-shortfallWh
+	case planned.ShortfallReason == chargeplan.ShortfallUncontrolled && d.Chargers[planned.Charger].FollowsLimits && d.hasRisingCap(planned.Charger, s.leavesAt):
+		setUnknown(v, "it has its need only if its uncontrolled charger gets a higher limit when a cap ends")
 	case isOverdue && planned.ShortfallReason == chargeplan.ShortfallTime:
 		setShort(v, min(shortfallWh, missingWh), shortfallNotPlugged)
 	default:

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"bytes"
 	"cmp"
 	"strconv"
 	"time"
@@ -17,7 +18,9 @@ const (
 	maxEnergyWh = 1_000_000_000
 	// minOwnStay is the least time from its arrival to a departure that a vehicle sends. Some send a departure in 0 s for none.
 	minOwnStay = 5 * time.Minute
-	noCharger  = -1
+	// maxReplugDuration is less than it usually takes to replace a vehicle by another.
+	maxReplugDuration = 2 * time.Minute
+	noCharger         = -1
 )
 
 // These are the values of wire.VehicleReadiness.Source.
@@ -47,6 +50,8 @@ type stay struct {
 	lacksSession bool
 	// isDoubtful is set for an ended session that may have been for an earlier departure, and for an absent vehicle whose last one is.
 	isDoubtful bool
+	// mayBeReplugged is set if the connector's previous session had the same tag, and ended within maxReplugDuration.
+	mayBeReplugged bool
 	// isRetryDue is set for a stopped vehicle that is to be offered current again.
 	isRetryDue bool
 	// arrival is the start of a session, and otherwise the expected arrival. endedAt is the end of a session.
@@ -151,6 +156,10 @@ func (d *depot) newConnectorStay(charger int, report connectors.Report, tracked 
 	s.isPlugged, s.isFaulted, s.lacksSession = true, isOutOfOrder(report.State), report.Session == nil
 	s.hasStopped, s.hasDrawnUntilStop, s.wasSuspended, s.isRetryDue = tracked.hasStopped, tracked.hasDrawn(), tracked.wasSuspended, tracked.isRetryDue(d.Instant)
 	s.isDemanding = demand.MaxAmps > 0 && !demand.IsDoubtful && !s.isFaulted && report.State != chargerpb.ConnectorState_CONNECTOR_STATE_FINISHED
+	if count := len(report.EndedSessions); count > 0 && len(s.vehicleKey) > 0 {
+		previous := report.EndedSessions[count-1]
+		s.mayBeReplugged = bytes.Equal(previous.GetVehicleKey(), s.vehicleKey) && s.arrival.Sub(d.convertClock(report, previous.GetEndedAt())).Abs() <= maxReplugDuration
+	}
 	if leavesAt := d.convertClock(report, report.Session.GetNeeds().GetDepartureAt()); leavesAt > max(d.Now.Add(-maxOverstay), s.arrival.Add(minOwnStay)) {
 		s.leavesAt, s.source = leavesAt, sourceVehicle
 	}

@@ -17,6 +17,8 @@ const (
 	maxRetryCount   = 5
 	// maxResumeDelay is more than a charger takes to end its suspension after a raise.
 	maxResumeDelay = 2 * time.Minute
+	// Some vehicles stop under a limit below reliableAmps.
+	reliableAmps = 10
 	// minChargeDropPercent is more than the noise of a state of charge.
 	minChargeDropPercent = 3
 )
@@ -35,9 +37,12 @@ type sessionTracker struct {
 	wasSuspended bool
 	// isStoppedAtZero is set while the stop may be only the firmware's report of a pause.
 	isStoppedAtZero bool
-	// isWithheld is set while the charger suspends its only vehicle under a sufficient limit, since withheldAt.
+	// isWithheld is set while the charger's only vehicle gets none of a sufficient limit, since withheldAt. It had withheldWh then.
 	isWithheld bool
 	withheldAt unit.Instant
+	withheldWh int64
+	// limitAmps is that of the previous report.
+	limitAmps unit.Amps
 	// chargeDropCount counts the corrections of the state of charge below highestPercent.
 	highestPercent  int32
 	chargeDropCount uint64
@@ -45,11 +50,19 @@ type sessionTracker struct {
 
 func (t *sessionTracker) observeReport(now unit.Instant, report connectors.Report, c *Charger) {
 	energyWh := report.Session.GetEnergyWh()
-	if !t.isStarted || t.id != report.Session.GetId() || !report.HasVehicle() {
+	isFirst := !t.isStarted || t.id != report.Session.GetId() || !report.HasVehicle()
+	if isFirst {
 		*t = sessionTracker{id: report.Session.GetId(), isStarted: true, resumedWh: energyWh}
 	}
+	// A stop that follows such a cut does not show that the vehicle is full.
+	if c.LimitAmps < min(t.limitAmps, reliableAmps) && !t.hasStopped {
+		t.resumedWh = energyWh
+	}
+	t.limitAmps = c.LimitAmps
 	isPaused := report.State == chargerpb.ConnectorState_CONNECTOR_STATE_SUSPENDED_BY_CHARGER || c.DrawsNothing && c.LimitAmps == 0
 	isSuspended := report.State == chargerpb.ConnectorState_CONNECTOR_STATE_SUSPENDED_BY_VEHICLE
+	// Some firmware reports a pause in that way. A vehicle that is found so may have stopped earlier.
+	isPaused = isPaused || isSuspended && c.LimitAmps == 0 && !t.hasStopped && !isFirst
 	switch isCharging := report.State == chargerpb.ConnectorState_CONNECTOR_STATE_CHARGING; {
 	case t.observeWithholding(now, report, c):
 		if !t.hasStopped || t.isStoppedAtZero {
@@ -87,10 +100,12 @@ func (t *sessionTracker) observeReport(now unit.Instant, report connectors.Repor
 
 // observeWithholding reports whether the charger gives the vehicle none of a sufficient limit, as under a profile of the CSMS. That is no pause of the plan.
 func (t *sessionTracker) observeWithholding(now unit.Instant, report connectors.Report, c *Charger) bool {
-	isSuspended := report.State == chargerpb.ConnectorState_CONNECTOR_STATE_SUSPENDED_BY_CHARGER && c.LimitAmps >= max(c.Demand.MinAmps, 1)
+	hasLimit, energyWh := c.LimitAmps >= max(c.Demand.MinAmps, 1), report.Session.GetEnergyWh()
+	isSuspended := hasLimit && report.State == chargerpb.ConnectorState_CONNECTOR_STATE_SUSPENDED_BY_CHARGER
+	hasNoPower := hasLimit && report.State == chargerpb.ConnectorState_CONNECTOR_STATE_CHARGING && report.PowerWatts != nil && *report.PowerWatts == 0
 	// A station may suspend a vehicle because its part of the limit is too small.
-	if isWithheld := isSuspended && len(c.Connectors) == 1; isWithheld != t.isWithheld {
-		t.isWithheld, t.withheldAt = isWithheld, now
+	if isWithheld := (isSuspended || hasNoPower) && len(c.Connectors) == 1; isWithheld != t.isWithheld || energyWh != t.withheldWh {
+		t.isWithheld, t.withheldAt, t.withheldWh = isWithheld, now, energyWh
 	}
 	return isSuspended && c.DrawsNothing || t.isWithheld && now.Sub(t.withheldAt) >= maxResumeDelay
 }

@@ -21,6 +21,8 @@ type Charger struct {
 	// These are for an uncontrolled charger. It offers a vehicle AssuredAmps until its departure, and HeldAmps stay reserved for it.
 	AssuredAmps, HeldAmps unit.Amps
 	IsUnreachable         bool
+	// FollowsLimits is set if it answers, and has neither refused nor exceeded a limit.
+	FollowsLimits bool
 	// DrawsNothing is set if the charger's meter has shown that its vehicles leave all of their limit unused.
 	DrawsNothing bool
 	// IsPowerKnown is that of the latest ChargerResult. A measurement then asks for no plan, since each plan may change the order.
