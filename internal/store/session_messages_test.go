@@ -2,8 +2,10 @@ package store
 
 import (
 	"context"
+	"math"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -39,20 +41,23 @@ func TestASessionSendsWideRulesAndFragmentsLargeUpdates(t *testing.T) {
 // slowUplink is the link of a site's session, which delivers nothing until acknowledgeAll.
 type slowUplink struct {
 	*session
-	// These two are guarded by the synctest.Wait of sendUpdate and acknowledgeAll.
+	// mutex guards the rest, since the session's timers send too.
+	mutex    sync.Mutex
 	delivery stream.Delivery
 	messages []*wire.SessionUpdate
 }
 
 func newSlowUplink(t *testing.T) *slowUplink {
 	link := &slowUplink{session: newQueueSession(t), delivery: stream.Delivery{MinRoundTrip: 60 * time.Millisecond}}
-	link.queue.window = stream.Window{IsSite: true, Measure: func() (stream.Delivery, bool) { return link.delivery, true }}
+	link.queue.window = stream.Window{IsSite: true, Measure: func() (stream.Delivery, bool) { return link.getDelivery(), true }}
 	link.sender = stream.NewSender(link, link.takeMessage)
 	go link.largeUpdates.sendParts(link.ctx, link.sender.Flush)
 	return link
 }
 
 func (l *slowUplink) Send(message *wire.SessionUpdate) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	l.messages = append(l.messages, message)
 	l.delivery.OutstandingBytes += message.SizeVT()
 	return nil
@@ -63,18 +68,39 @@ func (l *slowUplink) sendUpdate(update *wire.SessionUpdate) *wire.SessionUpdate 
 	l.queueUpdate(update)
 	l.sender.Flush()
 	synctest.Wait()
-	return l.messages[len(l.messages)-1]
+	messages := l.listMessages()
+	return messages[len(messages)-1]
+}
+
+func (l *slowUplink) getDelivery() stream.Delivery {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.delivery
+}
+
+func (l *slowUplink) listMessages() []*wire.SessionUpdate {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.messages
+}
+
+func (l *slowUplink) acknowledgeBytes(maxBytes int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	deliveredBytes := min(l.delivery.OutstandingBytes, maxBytes)
+	l.delivery.AcknowledgedBytes += deliveredBytes
+	l.delivery.OutstandingBytes -= deliveredBytes
 }
 
 // acknowledgeAll returns the updates and the deferred bytes of all messages.
 func (l *slowUplink) acknowledgeAll(t *testing.T) (updates []*wire.SessionUpdate, deferred []byte) {
-	for l.delivery.OutstandingBytes > 0 {
-		l.delivery.AcknowledgedBytes, l.delivery.OutstandingBytes = l.delivery.AcknowledgedBytes+l.delivery.OutstandingBytes, 0
+	for l.getDelivery().OutstandingBytes > 0 {
+		l.acknowledgeBytes(math.MaxInt)
 		l.sender.Flush()
 		synctest.Wait()
 	}
 	var assembler wire.SessionAssembler
-	for _, message := range l.messages {
+	for _, message := range l.listMessages() {
 		for _, part := range message.DeferredParts {
 			deferred = append(deferred, part.Data...)
 		}
@@ -97,7 +123,7 @@ func TestASafetyCapAndAConfirmationOvertakeWhatASlowLinkHasNoRoomFor(t *testing.
 	synctest.Test(t, func(t *testing.T) {
 		link := newSlowUplink(t)
 		link.sendUpdate(newRuleUpdate(1, "operator", 500_000))
-		require.Less(t, link.delivery.OutstandingBytes, 8<<10)
+		require.Less(t, link.getDelivery().OutstandingBytes, 8<<10)
 
 		early := link.sendUpdate(newRuleUpdate(2, "safety", 1000)).EarlyUpdate
 		require.Equal(t, "safety", early.Depots[0].PutRules[0].Id)
@@ -125,8 +151,8 @@ func TestDeferredPartsLeaveASlowLinkRoomForAConfirmation(t *testing.T) {
 		link := newSlowUplink(t)
 		large := &wire.DepotUpdate{DepotId: "north", DeletedRuleIds: strings.Split(strings.Repeat("rule ", 50_000), " ")}
 		require.NotEmpty(t, link.sendUpdate(&wire.SessionUpdate{Depots: []*wire.DepotUpdate{large}}).DeferredParts)
-		require.True(t, link.messages[0].Depots[0].IsRoutine)
-		require.Less(t, link.delivery.OutstandingBytes, 8<<10)
+		require.True(t, link.listMessages()[0].Depots[0].IsRoutine)
+		require.Less(t, link.getDelivery().OutstandingBytes, 8<<10)
 		require.EqualValues(t, 1, link.sendUpdate(&wire.SessionUpdate{ConfirmationNumber: 1}).ConfirmationNumber)
 
 		_, data := link.acknowledgeAll(t)
@@ -141,15 +167,13 @@ func TestUpdatesThatFillASlowLinkLeaveHalfOfItToDeferredParts(t *testing.T) {
 		link := newSlowUplink(t)
 		large := &wire.DepotUpdate{DepotId: "north", DeletedRuleIds: strings.Split(strings.Repeat("rule ", 10_000), " ")}
 		link.sendUpdate(&wire.SessionUpdate{Depots: []*wire.DepotUpdate{large}})
-		for revision := uint64(1); link.delivery.AcknowledgedBytes < 4*large.SizeVT(); revision++ {
+		for revision := uint64(1); link.getDelivery().AcknowledgedBytes < 4*large.SizeVT(); revision++ {
 			time.Sleep(100 * time.Millisecond)
 			synctest.Wait()
 			link.sendUpdate(newRuleUpdate(revision, "operator", 6000))
-			deliveredBytes := min(link.delivery.OutstandingBytes, 3200)
-			link.delivery.AcknowledgedBytes += deliveredBytes
-			link.delivery.OutstandingBytes -= deliveredBytes
+			link.acknowledgeBytes(3200)
 		}
-		require.True(t, slices.ContainsFunc(link.messages, func(message *wire.SessionUpdate) bool {
+		require.True(t, slices.ContainsFunc(link.listMessages(), func(message *wire.SessionUpdate) bool {
 			return len(message.DeferredParts) > 0 && message.DeferredParts[0].RemainingBytes == 0
 		}))
 		_, data := link.acknowledgeAll(t)
