@@ -47,7 +47,7 @@ var siteMutations = []directedMutation{
 		{siteWriterFile, "min(c.usable.FallbackAmps, lowest.fallbackAmps)", "c.usable.FallbackAmps"},
 	}}},
 	{selectSite, mutation{"D3 own anchors before the offline limits are caps", []edit{
-		{siteFile, "if s.isStoreLost || !isBinding {", "if true {"},
+		{siteFile, "if s.needsOwnAnchors || !isBinding {", "if true {"},
 	}}},
 	{selectSiteSequence("lost cuts at the start of an outage"), mutation{"D4 offline lease ignores the lost cuts of others", []edit{
 		{siteAuthorityFile, "if a.site == nil || !a.site.isOffline ||", "if true || !a.site.isOffline ||"},

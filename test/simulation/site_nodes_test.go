@@ -207,26 +207,37 @@ func TestKnownFaultOfAnUnreportedVehicleInAnOutage(t *testing.T) {
 	expectFault(t, "unreported vehicle in an outage", fault, Options{HasSites: true, HasOfflineLimits: true})
 }
 
-// A site renews nothing in the first seconds of an outage, and a short OCPP lease can have less than that left.
-func TestKnownFaultOfAShortOCPPLeaseAtTheStartOfAnOutage(t *testing.T) {
+// A short OCPP lease can have less left than the 10 s for which a site waits for the store.
+func TestSiteRenewsAShortOCPPLeaseAtTheStartOfAnOutage(t *testing.T) {
 	run := func(w *world) {
 		s := w.stations[0]
-		if s.getConfig().Ocpp.Trust != string(topology.TrustLeased) || s.getConfig().Ocpp.LeaseSeconds != 30 {
+		if s.getConfig().Ocpp.Trust != string(topology.TrustLeased) || s.getConfig().Ocpp.LeaseSeconds != 30 || s.slot.settle < 5*time.Second {
 			return
 		}
-		w.plugAllVehicles()
+		// A renewal that waits for a neighbour's cut is TestKnownFaultOfASlowNeighbourAtTheStartOfAnOutage.
+		for _, d := range w.devices {
+			d.setPlugged(false)
+			d.setApplyDelay(0)
+		}
+		s.setDemand(ocppMaxAmps)
 		w.settleSite()
-		w.runUntil(w.now + w.drawDuration(0, 10*time.Second))
-		amps := s.charger.GetState().LimitAmps
+		w.runUntil(w.now + raceDuration)
+		// The outage begins just before a reading of the charger's clock could be confirmed.
+		for heardAt, end := s.observation.heardAt, w.now+raceDuration; w.now < end && (s.observation.heardAt == heardAt || w.now-heardAt < 5*time.Second); {
+			heardAt = s.observation.heardAt
+			w.runUntil(w.now + time.Millisecond)
+		}
+		previous := s.charger.GetState()
 		w.blockUplink(0, w.now+time.Hour)
 		for end := w.now + 12*time.Second; w.now < end && w.oracle.violation == nil; w.runUntil(w.now + 100*time.Millisecond) {
-			if s.charger.GetState().LimitAmps < min(amps, s.observation.latestGrant.GetLimitAmps()) {
+			state := s.charger.GetState()
+			if state.Sequence == previous.Sequence && state.LimitAmps < previous.LimitAmps {
 				w.oracle.reportViolation(PropertyNoStop, "the lease of %v ends before its site renews it", s)
 			}
+			previous = state
 		}
 	}
-	fault := knownFault{Features{HasOCPP: true}, run, PropertyNoStop, "ends before its site renews it"}
-	expectFault(t, "short OCPP lease at the start of an outage", fault, Options{HasSites: true, HasOfflineLimits: true})
+	checkSchedules(t, *scheduleCount, Options{HasSites: true, HasOfflineLimits: true, Features: Features{HasOCPP: true}, runSequence: run})
 }
 
 // A renewal in an outage must fit the offline limit, so it waits for the cuts of the neighbours.

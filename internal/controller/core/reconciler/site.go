@@ -1,6 +1,7 @@
 package reconciler
 
 import (
+	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
@@ -13,13 +14,18 @@ import (
 const (
 	// OfflineDelay is the time without a confirmation after which a site's offline limits are caps (D4).
 	OfflineDelay = 10 * time.Second
+	// minRemainingLease is the rest of an OCPP lease at which a site without confirmations no longer waits for OfflineDelay.
+	// It covers the time between two Steps, and the error of Progress.ReportedUntil.
+	minRemainingLease = 4 * time.Second
 	// offlineRulePrefix starts the ids of those caps. No valid rule id has it.
 	offlineRulePrefix = "offline limit of "
 )
 
 // siteState is what a site adds to the reconciler. It outlasts an edit.
 type siteState struct {
-	// isOffline is set from OfflineDelay until the store has confirmed every anchor that was used meanwhile.
+	// needsOwnAnchors is set from OfflineDelay, or from when a lease would not last that long, until the next confirmation.
+	needsOwnAnchors bool
+	// isOffline is set with needsOwnAnchors, and until the store has confirmed every anchor that was used meanwhile.
 	isOffline bool
 	// isStoreLost is set from OfflineDelay until the next confirmation. No division of a total is expected then.
 	isStoreLost bool
@@ -55,16 +61,25 @@ func (r *Reconciler) advanceSite(now unit.Instant) {
 		s.isStoreLost, r.needsAllocation = !s.isStoreLost, r.needsAllocation || len(r.totals.budgetIDs) > 0
 	}
 	r.authority.SetStoreLost(s.isStoreLost)
+	s.needsOwnAnchors = s.isStoreLost || age > maxConfirmationAge && (s.needsOwnAnchors || r.hasEndingLease(now))
 	// A lease from an unconfirmed anchor was fitted beside the others as they were, so those may rise only once it is confirmed.
-	s.isOffline = isBinding && (s.isStoreLost || s.isOffline && r.clock.GetAnchorCutoff() > confirmedAt)
-	r.shared.NeedsConfirmation = r.shared.NeedsConfirmation || s.isOffline && !s.isStoreLost
+	s.isOffline = isBinding && (s.needsOwnAnchors || s.isOffline && r.clock.GetAnchorCutoff() > confirmedAt)
+	r.shared.NeedsConfirmation = r.shared.NeedsConfirmation || s.isOffline && !s.needsOwnAnchors
 	if r.authority.SetOffline(s.isOffline); s.isOffline != (s.offlineRuleIDs != nil) {
 		r.switchOfflineCaps()
 	}
-	if s.isStoreLost || !isBinding {
+	if s.needsOwnAnchors || !isBinding {
 		r.clock.AllowOwnAnchors()
 		r.serveUnanchored()
 	}
+}
+
+// hasEndingLease reports whether an OCPP charger is about to drop to its fallback, because its renewal waits for a confirmation.
+func (r *Reconciler) hasEndingLease(now unit.Instant) bool {
+	return slices.ContainsFunc(r.shared.Unanchored.Indexes, func(index int) bool {
+		progress := r.chargers[index].progress
+		return progress.Reported.LimitAmps > progress.Reported.FallbackAmps && now < progress.ReportedUntil && progress.ReportedUntil < now.Add(minRemainingLease)
+	})
 }
 
 // switchOfflineCaps adds the offline limits to the policy, or removes them. They are operator rules, so that no vehicle is paused to enforce them sooner (P8).
