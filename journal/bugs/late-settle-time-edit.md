@@ -19,7 +19,7 @@ A successor needs nothing more: the store rejects the writes of an owner that la
 **What no owner can do.** Until the edit arrives, the owner has the same inputs as without it, and P4 makes it move the current. So an edit is like a cap: first saved, then [in effect](../../docs/topology.md#changing-it).
 
 **The other edits.** `TestLateEditSchedules` holds each of the 25 kinds back for up to 20 s, while vehicles come and go and caps are saved. Before the fix, 3 of 4,000 schedules failed, all by the settle time.
-For an OCPP charger, the store's ceilings replace the ledger at each stricter edit. No kind raises `max_base_load_amps`, which holds no current for a time.
+For an OCPP charger, the store's ceilings replace the ledger at each stricter edit. A 26th kind, a higher `max_base_load_amps`, found [another bug](total-misses-metered-base-load-edit.md).
 
 **Tests.** `TestLongerSettleTimeCoversTheCutsWhileItsEditWasOnItsWay`, and `TestLateSettleTimeSchedules`, of which 5 in 400 failed before and none in 3,000 after. It was not run on real processes.
 

@@ -323,6 +323,20 @@ func (w *world) lowerRating(target *slot) {
 	w.editTopology(func(edited *wiring) { edited.depots[depotIndex].Circuits[index].RatingAmps -= 1 + w.random.Int32N(20) })
 }
 
+func (w *world) raiseBaseLoad(target *slot) {
+	depotIndex := target.placement.depotIndex
+	if w.site.isDeleted[depotIndex] { // No topology could describe it.
+		return
+	}
+	index := drawOne(w.scheduler, w.site.listFuses(depotIndex, target.lastConfig.Circuit)...)
+	w.oracle.withdrawAllReports() // The oracle counts the new maximum within the commit.
+	if w.editTopology(func(edited *wiring) {
+		edited.depots[depotIndex].Circuits[index].MaxBaseLoadAmps += 1 + w.random.Int32N(10)
+	}) {
+		w.observeCorrection()
+	}
+}
+
 func (w *world) newID() string {
 	return fmt.Sprintf("id%d", w.store.state.GetRevision())
 }

@@ -49,15 +49,19 @@ var followUps = []editStep{
 	}},
 }
 
-var editCases = listEditCases()
+var (
+	editCases = listEditCases(editKinds)
+	// lateEditCases has a further kind, which would change the schedule of each pinned seed among editCases.
+	lateEditCases = slices.Concat(editCases, listEditCases([]editKind{{name: "raise a base load", perform: (*world).raiseBaseLoad, needsMeters: true}}))
+)
 
-func listEditCases() (cases []editCase) {
-	for kind := range editKinds {
+func listEditCases(kinds []editKind) (cases []editCase) {
+	for kind := range kinds {
 		for _, isOCPP := range []bool{false, true} {
 			for state := range chargerStates {
 				for followUp := range followUps {
-					if editKinds[kind].appliesTo(isOCPP) {
-						cases = append(cases, editCase{kind: &editKinds[kind], isOCPP: isOCPP, state: &chargerStates[state], followUp: &followUps[followUp]})
+					if kinds[kind].appliesTo(isOCPP) {
+						cases = append(cases, editCase{kind: &kinds[kind], isOCPP: isOCPP, state: &chargerStates[state], followUp: &followUps[followUp]})
 					}
 				}
 			}
@@ -94,6 +98,9 @@ type editedSite struct {
 // drawEditFeatures selects the combination, and features that allow it.
 func (w *world) drawEditFeatures() Features {
 	cases := editCases
+	if w.options.HasLateEdits {
+		cases = lateEditCases
+	}
 	if name := w.options.EditKind; name != "" {
 		cases = slices.DeleteFunc(slices.Clone(cases), func(other editCase) bool { return other.kind.name != name })
 	}

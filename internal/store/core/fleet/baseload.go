@@ -35,6 +35,26 @@ func (d *Depot) getCircuitLoad(circuitID string) *circuitLoad {
 	return &d.Loads.circuits[slices.IndexFunc(d.Loads.circuits, func(circuit circuitLoad) bool { return circuit.idHash == idHash })]
 }
 
+// mayRaiseMeteredLoad reports whether an edit may have raised the base load beside the depot's readings, which it can without
+// raising the worst case. That takes a higher maximum, or a circuit of previous that has lost its id or its parent.
+func (d *Depot) mayRaiseMeteredLoad(previous []circuitLoad) bool {
+	if len(d.Readings) == 0 || d.Loads.BaseLoadAmps == 0 {
+		return false
+	}
+	maxAmps := make(map[[2]uint64]int32, len(previous))
+	for _, circuit := range previous {
+		maxAmps[[...]uint64{circuit.idHash, previous[circuit.parentIndex].idHash}] = circuit.maxBaseLoadAmps
+	}
+	for _, circuit := range d.Loads.circuits {
+		key := [...]uint64{circuit.idHash, d.Loads.circuits[circuit.parentIndex].idHash}
+		if circuit.maxBaseLoadAmps > maxAmps[key] {
+			return true
+		}
+		delete(maxAmps, key)
+	}
+	return len(maxAmps) > 0
+}
+
 // sumReadings returns the max_base_load_amps that a configured depot's owner reports once it has the depot's readings.
 // On each phase, a circuit carries the highest of its reading, its maximum and the sum of its children.
 func (d *Depot) sumReadings() int32 {

@@ -136,7 +136,7 @@ func (f *Fleet) FillSlots(rebuild DepotRebuild, movable map[string]MovableRecord
 		}
 	}
 	addedAmps, hasChanged := target.moveSumCeilings(records, f.Host.GetUnixMicros())
-	previousBaseLoadAmps := target.Depot.Loads.BaseLoadAmps
+	previousBaseLoadAmps, previousCircuits := target.Depot.Loads.BaseLoadAmps, target.Depot.Loads.circuits
 	if d := target.Depot; d.Delegation != nil && d.Summary != nil && d.Summary.TimeZone != target.Config.GetTimeZone() {
 		f.Host.RenewSiteBudgets(d)
 	}
@@ -145,6 +145,7 @@ func (f *Fleet) FillSlots(rebuild DepotRebuild, movable map[string]MovableRecord
 	}
 	target.SaveLayout()
 	target.Depot.SetRecords(records)
+	hasChanged = hasChanged || !f.IsReplaying(migrate.MeteredEditsKeepReports) && target.Depot.mayRaiseMeteredLoad(previousCircuits)
 	if addedAmps += max(target.Depot.Loads.BaseLoadAmps-previousBaseLoadAmps, 0); (hasChanged || addedAmps > 0) && !f.IsReplaying(migrate.FirstDivision) {
 		f.Host.ForgetEditedReports(target.Depot, addedAmps)
 	}

@@ -141,6 +141,8 @@ const (
 	UnpairedRenames = Behavior(Version5)
 	// RenamedCircuitsDrain drains even the responsive chargers below a circuit that gets another id, and keeps all its values and chargers.
 	RenamedCircuitsDrain = Behavior(Version5)
+	// MeteredEditsKeepReports keeps a depot's reports on totals after an edit that raises its base load only beside its readings.
+	MeteredEditsKeepReports = Behavior(Version5)
 	// EqualControllerShares knows neither ACTION_SET_SHARE nor idle_percents, so each controller has the same share of the depots.
 	EqualControllerShares = Behavior(Version5)
 	// EditsRepeatRules sends all rules and planning items of a depot again with each edit.
