@@ -57,3 +57,12 @@ The rows of the known faults have five causes. A fix for any would let a grant r
 | 14200015038, 14200044199, 15200007976 | A charger takes an inherited step before a restore is confirmed. The first two pass if grants repeat no steps. | It is the cost of [keeping a lost cap's steps](restore-erases-secured-steps.md). |
 | 14100011217 | A vehicle arrives during a withdrawal that is a safety cut, because `max_amps` was just lowered. | No safety cut may depend on `requires_idle`. |
 | 14200002450 | Two chargers that reject all profiles report a demand but no request for a transaction, so neither is admitted. | A gateway had stopped a transaction, and its report was [lost with the owner](ocpp-unstored-stop.md). The seed no longer fails, by a change of timing. The seed has passed since later changes of the gateway. |
+
+## Rows that were examined again
+
+| Fault | Why it stays |
+|---|---|
+| A gateway stalls for half a second under a pending cap | Until it answers, it looks like a dead one. Waiting 2 s would spare the neighbour, and enforce each curtailment beside a dead charger that much later. [That was the first design](../liveness.md) |
+| A waiting OCPP vehicle gets a minimum pause after a takeover | The idea was to date its 0 A by the handover's `pause_start`. That is the start of the profile, which the gateway dates back by minutes, so a real stop would lose its pause. Not built |
+| `blocked` again after a takeover while commits take over 200 ms | Answering `saved` until the ceilings are stored would end it. But each reading needs a new ceiling, so on a slow store a metered cap would alternate between the two without any takeover. Not built |
+| `secured` is lost when a start is within milliseconds of a settle time's end | Keeping the best of the recent confirmations narrows that window. Its bound loosens with the drift, so the window stays. Not built |

@@ -9,4 +9,5 @@
 - **First attempt:** No charger drained. Six cases of the store's tests then no longer counted a silent charger on every circuit to which it may be wired. A later edit could give its former fuse to others, so a silent charger still drains.
 - **What it gives up:** That protection, for a charger that was cut off in the seconds before the edit and is not known to be silent yet. It matters only if the "rename" was a move that has not happened.
 - **Still open:** Renaming a depot, or a circuit in the same edit as a change of its values or of the depot's set of chargers.
+  An `uncontrolled` charger drains too: its record is that of a silent one, so the store cannot tell whether it is connected. That needs a new field of the record, which is not built.
 - **Tests:** That case, `TestRenamingACircuitStopsNoVehicle`, `TestOnlyASilentChargerDrainsFromARenamedCircuit` and `TestOnlyNewIDsForTheSameCircuitsAreARename`.

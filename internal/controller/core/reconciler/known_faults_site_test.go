@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
 )
@@ -15,6 +18,23 @@ func TestRenamingACircuitBesideANewChargerStopsNoVehicle(t *testing.T) {
 	})
 	f.requireLimits(32)
 	expectFault(t, f.hasStopped("a"), "the vehicle stops while its charger drains")
+}
+
+// isStoppedByRename reports whether an OCPP charger is sent 0 A when its circuit gets another id.
+func isStoppedByRename(t *testing.T, trust topology.Trust) bool {
+	f := newStationFixture(t, topology.OCPPModel{Trust: trust}, "a")
+	f.runStations(time.Minute)
+	f.depot = f.depot.CloneVT()
+	f.depot.Circuits[0].Id, f.depot.Chargers[0].Circuit = "transformer", "transformer"
+	f.putTopology()
+	f.runStations(time.Second)
+	return f.getLatestGrant("a").LimitAmps == 0
+}
+
+func TestRenamingACircuitStopsNoUncontrolledCharger(t *testing.T) {
+	require.False(t, isStoppedByRename(t, topology.TrustLeased))
+	require.False(t, isStoppedByRename(t, topology.TrustAcknowledged))
+	expectFault(t, isStoppedByRename(t, topology.TrustUncontrolled), "the vehicle stops while its charger drains")
 }
 
 func TestMeterThatStopsAsAControllerStartsStopsNoVehicle(t *testing.T) {
