@@ -1705,9 +1705,11 @@ type DepotPreview struct {
 	DeletedRuleIds []string               `protobuf:"bytes,3,rep,name=deleted_rule_ids,json=deletedRuleIds,proto3" json:"deleted_rule_ids,omitempty"`
 	Reading        *Reading               `protobuf:"bytes,60,opt,name=reading,proto3" json:"reading,omitempty"`
 	// Set instead of those for an edit. The response then has only the vehicles that would stop.
-	Config        *Depot `protobuf:"bytes,90,opt,name=config,proto3" json:"config,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Config *Depot `protobuf:"bytes,90,opt,name=config,proto3" json:"config,omitempty"`
+	// Set with config if the cluster's version lets responsive chargers skip the drain from a renamed circuit.
+	RenamesSkipDrain bool `protobuf:"varint,91,opt,name=renames_skip_drain,json=renamesSkipDrain,proto3" json:"renames_skip_drain,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DepotPreview) Reset() {
@@ -1773,6 +1775,13 @@ func (x *DepotPreview) GetConfig() *Depot {
 		return x.Config
 	}
 	return nil
+}
+
+func (x *DepotPreview) GetRenamesSkipDrain() bool {
+	if x != nil {
+		return x.RenamesSkipDrain
+	}
+	return false
 }
 
 // Fails with NOT_FOUND if the controller does not own one of the depots.
@@ -2165,13 +2174,14 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\x0ePreviewRequest\x126\n" +
 	"\x06depots\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.DepotPreviewR\x06depots\x124\n" +
 	"\x04wide\x18\x02 \x01(\v2 .ampgrant.wire.v1.WideRuleUpdateR\x04wide\x12'\n" +
-	"\x0freturns_demands\x18\x03 \x01(\bR\x0ereturnsDemands\"\xee\x01\n" +
+	"\x0freturns_demands\x18\x03 \x01(\bR\x0ereturnsDemands\"\x9c\x02\n" +
 	"\fDepotPreview\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x123\n" +
 	"\tput_rules\x18\x02 \x03(\v2\x16.ampgrant.wire.v1.RuleR\bputRules\x12(\n" +
 	"\x10deleted_rule_ids\x18\x03 \x03(\tR\x0edeletedRuleIds\x123\n" +
 	"\areading\x18< \x01(\v2\x19.ampgrant.wire.v1.ReadingR\areading\x12/\n" +
-	"\x06config\x18Z \x01(\v2\x17.ampgrant.wire.v1.DepotR\x06config\"\x86\x01\n" +
+	"\x06config\x18Z \x01(\v2\x17.ampgrant.wire.v1.DepotR\x06config\x12,\n" +
+	"\x12renames_skip_drain\x18[ \x01(\bR\x10renamesSkipDrain\"\x86\x01\n" +
 	"\x0fPreviewResponse\x128\n" +
 	"\achanges\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.TargetChangeR\achanges\x129\n" +
 	"\ademands\x18\x02 \x03(\v2\x1f.ampgrant.wire.v1.DemandPreviewR\ademands\"\xad\x01\n" +

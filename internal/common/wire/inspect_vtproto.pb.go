@@ -508,6 +508,7 @@ func (m *DepotPreview) CloneVT() *DepotPreview {
 	r.DepotId = m.DepotId
 	r.Reading = m.Reading.CloneVT()
 	r.Config = m.Config.CloneVT()
+	r.RenamesSkipDrain = m.RenamesSkipDrain
 	if rhs := m.PutRules; rhs != nil {
 		tmpContainer := make([]*Rule, len(rhs))
 		for k, v := range rhs {
@@ -1469,6 +1470,9 @@ func (this *DepotPreview) EqualVT(that *DepotPreview) bool {
 		return false
 	}
 	if !this.Config.EqualVT(that.Config) {
+		return false
+	}
+	if this.RenamesSkipDrain != that.RenamesSkipDrain {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3173,6 +3177,18 @@ func (m *DepotPreview) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RenamesSkipDrain {
+		i--
+		if m.RenamesSkipDrain {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.Config != nil {
 		size, err := m.Config.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4083,6 +4099,9 @@ func (m *DepotPreview) SizeVT() (n int) {
 	if m.Config != nil {
 		l = m.Config.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RenamesSkipDrain {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8483,6 +8502,26 @@ func (m *DepotPreview) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RenamesSkipDrain", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RenamesSkipDrain = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
