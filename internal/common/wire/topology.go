@@ -122,6 +122,15 @@ func (c *Circuit) Decode() topology.Circuit {
 	}
 }
 
+// EncodeValues returns the encoding of all fields except Id and Parent, for comparisons within a process.
+func (c *Circuit) EncodeValues() string {
+	values := c.CloneVT()
+	values.Id, values.Parent = "", ""
+	// The generated encoders fail only for required fields, which proto3 does not have.
+	data, _ := values.MarshalVT()
+	return string(data)
+}
+
 // ResolveMaxOverloadPercent returns MaxOverloadPercent or its default.
 func (c *Circuit) ResolveMaxOverloadPercent() int32 {
 	if c.MaxOverloadPercent == nil {

@@ -217,3 +217,18 @@ func TestResponsiveChargerDrainsFromARenamedCircuitOnlyInTheLogOfAnEarlierReleas
 		assert.Equal(t, isEarlierRelease, len(h.getDepot("n").listDrainingIDs()) > 0)
 	}
 }
+
+func TestEveryChargerDrainsFromACircuitThatIsRenamedDuringItsSitesOutage(t *testing.T) {
+	for _, isOffline := range []bool{false, true} {
+		h := newSiteTotalHarness(t)
+		h.setOutage(isOffline)
+		north := newRatedSiteDepot()
+		formerID := north.Chargers[0].Circuit
+		north.Circuits[slices.IndexFunc(north.Circuits, func(circuit *wire.Circuit) bool { return circuit.Id == formerID })].Id = "renamed"
+		for _, charger := range north.Chargers {
+			charger.Circuit = "renamed"
+		}
+		h.requireSaved(newTopologyWrite(nil, north))
+		assert.Equal(t, isOffline, len(h.getStoredNorth().Draining) > 0, "isOffline=%t", isOffline)
+	}
+}
