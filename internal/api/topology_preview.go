@@ -8,6 +8,9 @@ import (
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
+// drainlessRenameVersion is the first cluster version without migrate.RenamedCircuitsDrain.
+const drainlessRenameVersion = 6
+
 // previewTopology leaves out the depots that do not exist yet, since they have no vehicle.
 func (s *server) previewTopology(ctx context.Context, caller *wire.Token, input *bodyInput) (*output[client.Effect], error) {
 	var fleet client.Fleet
@@ -15,9 +18,10 @@ func (s *server) previewTopology(ctx context.Context, caller *wire.Token, input 
 		return nil, err
 	}
 	entries, previews := s.directory.getLatest().depots, map[string]*wire.DepotPreview{}
+	renamesSkipDrain := s.store.GetClusterView().ClusterVersion >= drainlessRenameVersion
 	for index, depot := range fleet.Depots {
 		if entry := entries[depot.ID]; entry != nil && caller.CanAccessDepot(entry.Id, entry.Labels) {
-			previews[depot.ID] = &wire.DepotPreview{DepotId: depot.ID, Config: wire.EncodeDepot(&fleet.Depots[index])}
+			previews[depot.ID] = &wire.DepotPreview{DepotId: depot.ID, Config: wire.EncodeDepot(&fleet.Depots[index]), RenamesSkipDrain: renamesSkipDrain}
 		}
 	}
 	endDecoding(ctx)

@@ -245,7 +245,7 @@ func (c *Controller) Preview(ctx context.Context, request *wire.PreviewRequest) 
 		}
 		switch {
 		case change.Config != nil:
-			response.Changes = append(response.Changes, snapshot.PreviewEdit(change.Config, c.wideRules.Load())...)
+			response.Changes = append(response.Changes, snapshot.PreviewEdit(change, c.wideRules.Load())...)
 		case request.ReturnsDemands:
 			response.Demands = append(response.Demands, snapshot.PreviewDemand(change, wide))
 		default:

@@ -60,6 +60,8 @@ type Circuit struct {
 	MaxOverloadedAmps unit.Amps
 	// WorstCaseRatingAmps is the rating for the worst-case shares: MaxOverloadedAmps with max_overload_seconds, and otherwise RatingAmps.
 	WorstCaseRatingAmps unit.Amps
+	// EncodedValues is equal for circuits whose configurations differ at most in their ids and parents.
+	EncodedValues string
 	// Chargers lists every charger that counts on the circuit, at any depth.
 	Chargers []int
 
@@ -126,6 +128,7 @@ func New(depot *wire.Depot, draining []*wire.DrainingCharger) *Layout {
 		l.Circuits = append(l.Circuits, Circuit{
 			ID: circuit.Id, ParentID: circuit.Parent, RatingAmps: unit.Amps(circuit.RatingAmps), MaxBaseLoadAmps: unit.Amps(circuit.MaxBaseLoadAmps),
 			MaxExportAmps:     unit.Amps(circuit.MaxExportAmps),
+			EncodedValues:     circuit.EncodeValues(),
 			MaxOverloadedAmps: unit.Amps(circuit.RatingAmps * (100 + circuit.ResolveMaxOverloadPercent()) / 100),
 		})
 		added := &l.Circuits[index]

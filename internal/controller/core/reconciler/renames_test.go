@@ -10,15 +10,20 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 )
 
-// renameMainCircuit returns the number of vehicles that the preview of that edit has named.
-func (f *fixture) renameMainCircuit(change func(*wire.Depot)) (previewedCount int) {
-	f.depot = f.depot.CloneVT()
-	f.depot.Circuits[0].Id = "transformer"
-	for _, charger := range f.depot.Chargers {
+func (f *fixture) copyDepotWithRenamedCircuit() *wire.Depot {
+	depot := f.depot.CloneVT()
+	depot.Circuits[0].Id = "transformer"
+	for _, charger := range depot.Chargers {
 		charger.Circuit = "transformer"
 	}
+	return depot
+}
+
+// renameMainCircuit returns the number of vehicles that the preview of that edit has named.
+func (f *fixture) renameMainCircuit(change func(*wire.Depot)) (previewedCount int) {
+	f.depot = f.copyDepotWithRenamedCircuit()
 	change(f.depot)
-	previewedCount = len(f.owner.Snapshot(f.now).PreviewEdit(f.depot, &policy.WideRules{}))
+	previewedCount = len(f.owner.Snapshot(f.now).PreviewEdit(&wire.DepotPreview{Config: f.depot, RenamesSkipDrain: true}, &policy.WideRules{}))
 	f.clearLogs()
 	f.putTopology()
 	f.run(3 * time.Second)
@@ -46,4 +51,16 @@ func TestChargersDrainFromACircuitThatIsReplacedByALargerOne(t *testing.T) {
 	require.Equal(t, 2, f.renameMainCircuit(func(depot *wire.Depot) { depot.Circuits[0].RatingAmps = 64 }))
 	require.True(t, f.hasStopped("a"))
 	f.requireLimits(32, 32)
+}
+
+func TestPreviewNamesTheVehiclesOfARenamedCircuitWithAnotherMeterPeriod(t *testing.T) {
+	f := newFallbackFreeFixture(t, 40, 0, 32, 32)
+	require.Equal(t, 2, f.renameMainCircuit(func(depot *wire.Depot) { depot.Circuits[0].MeterPeriodSeconds = 5 }))
+	require.True(t, f.hasStopped("a"))
+}
+
+func TestPreviewNamesTheVehiclesOfARenamedCircuitBeforeTheClusterIsFinalized(t *testing.T) {
+	f := newFallbackFreeFixture(t, 40, 0, 32, 32)
+	edited := f.copyDepotWithRenamedCircuit()
+	require.Len(t, f.owner.Snapshot(f.now).PreviewEdit(&wire.DepotPreview{Config: edited}, &policy.WideRules{}), 2)
 }

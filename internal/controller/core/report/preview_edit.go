@@ -13,9 +13,10 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
-// PreviewEdit returns the charging vehicles that config would stop, for good or until their chargers have drained.
+// PreviewEdit returns the charging vehicles that edit.Config would stop, for good or until their chargers have drained.
 // It shares current as without a charging plan, and keeps the depot's present budgets.
-func (s *Snapshot) PreviewEdit(config *wire.Depot, wide *policy.WideRules) (changes []*wire.TargetChange) {
+func (s *Snapshot) PreviewEdit(edit *wire.DepotPreview, wide *policy.WideRules) (changes []*wire.TargetChange) {
+	config := edit.Config
 	edited := layout.New(config, s.listLastingDrains(config))
 	demands, isFast, loads := make([]allocator.Demand, len(edited.Chargers)), make([]bool, len(edited.Chargers)), make([]allocation.Load, len(edited.Chargers))
 	for index := range edited.Chargers {
@@ -28,7 +29,7 @@ func (s *Snapshot) PreviewEdit(config *wire.Depot, wide *policy.WideRules) (chan
 	before, after := allocation.NewPlanner(s.Layout, s.DemandModel.Demands, s.IsFast), allocation.NewPlanner(edited, demands, isFast)
 	before.Allocate(s.Policy.Limits.Clone(), slices.Clone(s.Loads))
 	after.Allocate(&s.buildEditedPolicy(edited, wide.Select(config.Labels, config.TimeZone)).Limits, loads)
-	isRename := describeWiring(edited).OnlyRenamesCircuitsOf(describeWiring(s.Layout))
+	isRename := edit.RenamesSkipDrain && describeWiring(edited).OnlyRenamesCircuitsOf(describeWiring(s.Layout))
 	for previous := range s.Layout.Chargers {
 		old := &s.Layout.Chargers[previous]
 		change := &wire.TargetChange{DepotId: config.Id, ChargerId: old.ID, OldTargetAmps: int32(s.Chargers[previous].TargetAmps), Plugged: true}
@@ -52,14 +53,10 @@ func listCircuitIDs(depot *layout.Layout, charger *layout.Charger) (ids []string
 	return ids
 }
 
-// circuitValues has those values of a circuit that a layout keeps.
-type circuitValues [6]unit.Amps
-
-func describeWiring(depot *layout.Layout) topology.Wiring[circuitValues] {
-	wiring := topology.Wiring[circuitValues]{Circuits: map[string]circuitValues{}, Connections: map[string]topology.Connection{}}
-	for index, c := range depot.Circuits {
-		offlineAmps := depot.OfflineLimits.Get(depot.GetFirstCounter(index))
-		wiring.Circuits[c.ID] = circuitValues{c.RatingAmps, c.MaxBaseLoadAmps, c.MaxExportAmps, c.MaxOverloadedAmps, c.WorstCaseRatingAmps, offlineAmps}
+func describeWiring(depot *layout.Layout) topology.Wiring[string] {
+	wiring := topology.Wiring[string]{Circuits: map[string]string{}, Connections: map[string]topology.Connection{}}
+	for index := range depot.Circuits {
+		wiring.Circuits[depot.Circuits[index].ID] = depot.Circuits[index].EncodedValues
 	}
 	for index := range depot.Chargers {
 		if c := &depot.Chargers[index]; !c.Draining {
