@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/fair"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
 )
@@ -141,6 +142,7 @@ type laneSet struct {
 	gate          linkGate
 	// isHeld marks the lanes that wait for the record store.
 	isHeld [laneCount]bool
+	shares [laneCount]tokenShares
 }
 
 func (s *laneSet) isFull(l lane) bool {
@@ -193,23 +195,14 @@ func (s *laneSet) enqueueProposal(submitted *proposal) {
 		*replaced = *submitted
 	} else {
 		s.queues[submitted.lane] = slices.Insert(s.queues[submitted.lane], s.findQueueIndex(submitted), submitted)
+		submitted.hasWaited = true
+		s.countWrites(submitted, (*fair.Shares).AddTask)
 		if submitted.writer != (depotWriter{}) {
 			s.gate.waitingWrites[submitted.writer] = submitted
 		}
 	}
 	s.backlogBytes[submitted.lane] += submitted.getBacklogBytes()
 	s.queuedBytes[submitted.lane] += submitted.sizeBytes
-}
-
-// findQueueIndex lets the writes of other tokens overtake one token's flood.
-func (s *laneSet) findQueueIndex(submitted *proposal) int {
-	queue := s.queues[submitted.lane]
-	if submitted.isBelowShare {
-		if index := slices.IndexFunc(queue, func(p *proposal) bool { return !p.isBelowShare && !p.hasProposedFragments() }); index >= 0 {
-			return index
-		}
-	}
-	return len(queue)
 }
 
 // getAdmissionOrder puts the higher tiers first. The two lower bulk lanes take turns, so that neither starves the other.
@@ -246,6 +239,7 @@ func (s *laneSet) dequeueProposal(l lane) *proposal {
 	next := queue[0]
 	queue[0], s.queues[l] = nil, queue[1:]
 	delete(s.gate.waitingWrites, next.writer)
+	s.countWrites(next, (*fair.Shares).RemoveTask)
 	s.backlogBytes[l] -= next.getBacklogBytes()
 	s.queuedBytes[l] -= next.sizeBytes
 	return next
@@ -253,6 +247,7 @@ func (s *laneSet) dequeueProposal(l lane) *proposal {
 
 func (s *laneSet) addToLog(proposed *proposal, now time.Time) {
 	s.throttle.chargeProposal(proposed, now)
+	s.countWrites(proposed, (*fair.Shares).AddTask)
 	s.backlogBytes[proposed.lane] += proposed.getBacklogBytes()
 	s.inLogBytes[proposed.lane] += proposed.sizeBytes
 	s.hasExclusiveEntry = s.hasExclusiveEntry || proposed.isExclusive()
@@ -264,4 +259,5 @@ func (s *laneSet) addToLog(proposed *proposal, now time.Time) {
 func (s *laneSet) removeFromLog(committed *proposal) {
 	s.backlogBytes[committed.lane] -= committed.getBacklogBytes()
 	s.inLogBytes[committed.lane] -= committed.sizeBytes
+	s.countWrites(committed, (*fair.Shares).RemoveTask)
 }

@@ -104,8 +104,8 @@ func (p *proposer) refuseCongestedLocked(l lane, now time.Time) {
 		maxWait = maxCongestedWait
 	}
 	for _, next := range queue {
-		// A large write whose first fragments are in the log is making progress.
-		if now.Sub(next.submittedAt) <= maxWait || next.hasProposedFragments() {
+		// A large write whose first fragments are in the log is making progress. One below its share has not caused the congestion.
+		if age := now.Sub(next.submittedAt); age <= maxWait || next.isBelowShare && age <= maxBurstWait || next.hasProposedFragments() {
 			return
 		}
 		p.lanes.gate.refusedAt[l] = now

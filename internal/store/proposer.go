@@ -29,8 +29,10 @@ type proposal struct {
 	handleFailure func(error)
 	// changesTotals is as for a wire.Write.
 	changesTotals bool
-	// isBelowShare is as for a wire.WriteRequest.
+	// isBelowShare marks the writes that splitByShare lets overtake.
 	isBelowShare bool
+	// hasWaited is set once the proposal has been in its lane's queue.
+	hasWaited bool
 	// isFromController marks the proposals of laneControl that may wait. They keep their order.
 	isFromController bool
 	// writer is set for a single DepotWrite, which replaces a waiting one of the same writer.

@@ -2,8 +2,8 @@ package store
 
 import (
 	"crypto/sha256"
-	"errors"
 	"log/slog"
+	"slices"
 	"strconv"
 	"testing"
 	"testing/synctest"
@@ -15,7 +15,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/stream"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
-	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 // writeFixture is a leader with one write stream and one controller's session. Only applyLog commits entries.
@@ -254,22 +253,36 @@ func TestWritesBelowTheirShareOvertakeTheirLane(t *testing.T) {
 	require.Equal(t, []*proposal{proposals[0], proposals[2], proposals[4], proposals[1], proposals[3]}, lanes.queues[laneOperator])
 }
 
-// Each api node judges the tokens' shares by its own writes, so another node marks none.
-func TestAFloodAtOneAPINodeGetsNoOtherTokenRefused(t *testing.T) {
-	var failure error
+func TestOneTokensFloodDelaysNoOtherToken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newWriteFixture(t)
+		sequence := uint64(1 << 20)
+		submitWrite := func(tokenID string) uint64 {
+			write := newRuleWrite(1, nil)
+			write.TokenId, write.Priority = tokenID, wire.Priority_PRIORITY_OPERATOR
+			sequence++
+			f.writes.handleBatch(&wire.WriteRequests{Requests: []*wire.WriteRequest{{Sequence: sequence, Write: write}}})
+			return sequence
+		}
 		f.passTime(timerInterval, true)
 		for range 5000 {
-			f.submitWrite(wire.Priority_PRIORITY_OPERATOR, newRuleWrite(1, nil))
+			submitWrite("flood")
 		}
-		other := newRuleWrite(1, nil)
-		other.TokenId, other.Priority = "other", wire.Priority_PRIORITY_OPERATOR
-		const sequence = 1 << 20
-		f.writes.handleBatch(&wire.WriteRequests{ClientId: 2, Requests: []*wire.WriteRequest{{Sequence: sequence, Write: other}}})
-		if f.passTime(3*time.Second, true); f.replies[sequence] == nil {
-			failure = errors.New("the other token's write was refused")
-		}
+		lastOfFlood, other := submitWrite("flood"), submitWrite("other")
+		f.passTime(5*timerInterval, true)
+		require.NotNil(t, f.replies[other])
+		require.NotContains(t, f.replies, lastOfFlood)
+		f.passTime(3*time.Second, true)
+		require.False(t, f.writes.term.proposer.lanes.shares[laneOperator].all.HasTask("flood"))
 	})
-	knownbug.ExpectFailure(t, "flood-at-another-api-node", "was refused", failure)
+}
+
+func TestNoWriteOvertakesAnEarlierOneOfItsToken(t *testing.T) {
+	p := &proposer{}
+	newWrites := func(tokenID string, count int) []*wire.ClientWrite {
+		return slices.Repeat([]*wire.ClientWrite{{Write: &wire.Write{TokenId: tokenID}}}, count)
+	}
+	p.lanes.enqueueProposal(&proposal{lane: laneOperator, entry: &wire.Entry{Writes: slices.Concat(newWrites("flood", 100), newWrites("queued", 1))}})
+	overtaking, ordered := p.splitByShare(laneOperator, slices.Concat(newWrites("queued", 1), newWrites("other", 1)))
+	require.Equal(t, [][]*wire.ClientWrite{newWrites("other", 1), newWrites("queued", 1)}, [][]*wire.ClientWrite{overtaking, ordered})
 }

@@ -66,7 +66,7 @@ func (w *writeStream) takeReplies() *wire.WriteReplies {
 
 func (w *writeStream) handleBatch(batch *wire.WriteRequests) {
 	defer w.sender.Flush()
-	var lanes, overtakingLanes [laneCount][]*wire.ClientWrite
+	var lanes [laneCount][]*wire.ClientWrite
 	totalIDs := *w.term.totalIDs.Load()
 	for _, request := range batch.Requests {
 		write, refusal := w.server.prepareWrite(request.Write, w.term.proposer.addTimeZone)
@@ -77,21 +77,18 @@ func (w *writeStream) handleBatch(batch *wire.WriteRequests) {
 		}
 		write.ClientId, write.Sequence, write.OldestPendingSequence = batch.ClientId, request.Sequence, batch.OldestPendingSequence
 		lane := getWriteLane(write.Write, write.Write.ChangesTotals(totalIDs))
-		if request.IsBelowShare && lane.isRoutine() && !lane.isBulk() {
-			overtakingLanes[lane] = append(overtakingLanes[lane], write)
-		} else {
-			lanes[lane] = append(lanes[lane], write)
-		}
+		lanes[lane] = append(lanes[lane], write)
 	}
 	for lane := range laneCount {
 		writesPerEntry := maxWritesPerEntry
 		if lane.isBulk() || lane == laneOperatorBatch {
 			writesPerEntry = 1
 		}
-		for writes := range slices.Chunk(overtakingLanes[lane], writesPerEntry) {
+		overtaking, ordered := w.term.proposer.splitByShare(lane, lanes[lane])
+		for writes := range slices.Chunk(overtaking, writesPerEntry) {
 			w.submitWrites(&proposal{isBelowShare: true}, writes, lane)
 		}
-		for writes := range slices.Chunk(lanes[lane], writesPerEntry) {
+		for writes := range slices.Chunk(ordered, writesPerEntry) {
 			w.submitWrites(&proposal{changesTotals: lane.isBulk() && writes[0].Write.ChangesTotals(totalIDs)}, writes, lane)
 		}
 	}

@@ -26,6 +26,11 @@ func (s *Shares) RemoveTask(key string) {
 	}
 }
 
+// IsEmpty reports whether no task is in progress.
+func (s *Shares) IsEmpty() bool {
+	return s.totalCount == 0
+}
+
 // HasTask reports whether key has any task in progress.
 func (s *Shares) HasTask(key string) bool {
 	return s.counts[key] > 0

@@ -1002,11 +1002,9 @@ func (x *WriteRequests) GetRequests() []*WriteRequest {
 }
 
 type WriteRequest struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Write    *Write                 `protobuf:"bytes,2,opt,name=write,proto3" json:"write,omitempty"`
-	// Other tokens have filled the client's lane, and this one has no earlier write without this flag in it. The write overtakes those that wait.
-	IsBelowShare  bool `protobuf:"varint,10,opt,name=is_below_share,json=isBelowShare,proto3" json:"is_below_share,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Write         *Write                 `protobuf:"bytes,2,opt,name=write,proto3" json:"write,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1053,13 +1051,6 @@ func (x *WriteRequest) GetWrite() *Write {
 		return x.Write
 	}
 	return nil
-}
-
-func (x *WriteRequest) GetIsBelowShare() bool {
-	if x != nil {
-		return x.IsBelowShare
-	}
-	return false
 }
 
 type WriteReplies struct {
@@ -1745,12 +1736,10 @@ const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	"\rWriteRequests\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\x04R\bclientId\x126\n" +
 	"\x17oldest_pending_sequence\x18\x02 \x01(\x04R\x15oldestPendingSequence\x12:\n" +
-	"\brequests\x18\x03 \x03(\v2\x1e.ampgrant.wire.v1.WriteRequestR\brequests\"\x7f\n" +
+	"\brequests\x18\x03 \x03(\v2\x1e.ampgrant.wire.v1.WriteRequestR\brequests\"Y\n" +
 	"\fWriteRequest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12-\n" +
-	"\x05write\x18\x02 \x01(\v2\x17.ampgrant.wire.v1.WriteR\x05write\x12$\n" +
-	"\x0eis_below_share\x18\n" +
-	" \x01(\bR\fisBelowShare\"p\n" +
+	"\x05write\x18\x02 \x01(\v2\x17.ampgrant.wire.v1.WriteR\x05write\"p\n" +
 	"\fWriteReplies\x126\n" +
 	"\areplies\x18\x01 \x03(\v2\x1c.ampgrant.wire.v1.WriteReplyR\areplies\x12(\n" +
 	"\x10is_operator_load\x18\x02 \x01(\bR\x0eisOperatorLoad\"_\n" +

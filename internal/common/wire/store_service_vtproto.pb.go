@@ -356,7 +356,6 @@ func (m *WriteRequest) CloneVT() *WriteRequest {
 	r := new(WriteRequest)
 	r.Sequence = m.Sequence
 	r.Write = m.Write.CloneVT()
-	r.IsBelowShare = m.IsBelowShare
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1082,9 +1081,6 @@ func (this *WriteRequest) EqualVT(that *WriteRequest) bool {
 		return false
 	}
 	if !this.Write.EqualVT(that.Write) {
-		return false
-	}
-	if this.IsBelowShare != that.IsBelowShare {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2314,16 +2310,6 @@ func (m *WriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsBelowShare {
-		i--
-		if m.IsBelowShare {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x50
-	}
 	if m.Write != nil {
 		size, err := m.Write.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3267,9 +3253,6 @@ func (m *WriteRequest) SizeVT() (n int) {
 	if m.Write != nil {
 		l = m.Write.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.IsBelowShare {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5681,26 +5664,6 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsBelowShare", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsBelowShare = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

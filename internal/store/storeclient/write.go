@@ -27,8 +27,6 @@ const (
 	minShedCount    = 256
 	maxBatchDelay   = 250 * time.Millisecond
 	maxPendingBytes = 2 * wire.MaxWriteBytes
-	// minCrowdedCount is the least to which an overloaded api node limits its writes in flight.
-	minCrowdedCount = 32
 	// operatorLoadDuration covers the writes that have waited for a load which has ended.
 	operatorLoadDuration = time.Second
 	// maxBatchBytes ends a batch. A larger write is sent by itself.
@@ -78,8 +76,8 @@ type writeLane struct {
 	sender       *stream.Sender[wire.WriteRequests]
 	pending      map[uint64]*pendingWrite // by sequence
 	pendingBytes int
-	// tokenShares lets a full lane admit the tokens that have not filled it. orderedShares lacks the writes with IsBelowShare.
-	tokenShares, orderedShares fair.Shares
+	// tokenShares lets a full lane admit the tokens that have not filled it.
+	tokenShares fair.Shares
 	// Sequence numbers below oldestPending are finished, and those from
 	// nextUnsent on have not been sent on the current stream.
 	oldestPending, nextUnsent, nextSequence uint64
@@ -205,7 +203,7 @@ func (l *writeLane) enqueueWrite(pending *pendingWrite) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	tokenID := pending.request.Write.GetTokenId()
-	isBelowShare := len(l.pending) >= minCrowdedCount && l.tokenShares.IsBelowShare(tokenID)
+	isBelowShare := len(l.pending) >= minShedCount && l.tokenShares.IsBelowShare(tokenID)
 	if len(l.pending) >= l.maxPendingCount && !isBelowShare || l.pendingBytes+pending.sizeBytes > maxPendingBytes {
 		return false
 	}
@@ -218,9 +216,6 @@ func (l *writeLane) enqueueWrite(pending *pendingWrite) bool {
 	l.pending[pending.request.Sequence] = pending
 	l.pendingBytes += pending.sizeBytes
 	l.tokenShares.AddTask(tokenID)
-	if pending.request.IsBelowShare = isBelowShare && !l.orderedShares.HasTask(tokenID); !pending.request.IsBelowShare {
-		l.orderedShares.AddTask(tokenID)
-	}
 	if !l.hasExpiryTimer {
 		l.hasExpiryTimer = true
 		time.AfterFunc(requestTimeout, l.expireWrites)
@@ -260,9 +255,6 @@ func (l *writeLane) finishWriteLocked(pending *pendingWrite) {
 	delete(l.pending, pending.request.Sequence)
 	l.pendingBytes -= pending.sizeBytes
 	l.tokenShares.RemoveTask(pending.request.Write.GetTokenId())
-	if !pending.request.IsBelowShare {
-		l.orderedShares.RemoveTask(pending.request.Write.GetTokenId())
-	}
 	for l.oldestPending < l.nextSequence && l.pending[l.oldestPending] == nil {
 		l.oldestPending++
 	}

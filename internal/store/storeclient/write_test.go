@@ -1,7 +1,6 @@
 package storeclient
 
 import (
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -69,15 +68,4 @@ func TestFullLaneAdmitsAnotherToken(t *testing.T) {
 	}
 	require.False(t, enqueueWrite("flood"))
 	require.True(t, enqueueWrite("other"))
-	require.True(t, lane.pending[maxPendingRoutineWrites].request.IsBelowShare)
-}
-
-func TestNoWriteOvertakesAnEarlierOneOfItsToken(t *testing.T) {
-	lane := newWriteLane(nil, maxPendingRoutineWrites, routineSmallBatchCount)
-	lane.hasExpiryTimer = true
-	for _, tokenID := range slices.Concat([]string{"other"}, slices.Repeat([]string{"flood"}, 100), []string{"other"}) {
-		pending := &pendingWrite{request: wire.WriteRequest{Write: &wire.Write{TokenId: tokenID}}}
-		require.True(t, lane.enqueueWrite(pending))
-		require.False(t, pending.request.IsBelowShare)
-	}
 }

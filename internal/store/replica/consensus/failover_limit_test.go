@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"fmt"
 	"math"
 	"strings"
 	"testing"
@@ -8,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 const (
@@ -169,6 +172,19 @@ func TestApplyRoomBoundsTheStateMachinesOfAGroupThatLimitsOnlyItsLog(t *testing.
 		}
 	}
 	assert.InDelta(t, maxSeparateApplyLagTimeouts*electionTimeout.Seconds(), s.getMemberStatus(s.followers[0]).Lag.Seconds(), 1.5)
+}
+
+// Of three members, the slow one is in every majority without the leader.
+func TestFailoverBesideASlowFollowerTakesUnderASecond(t *testing.T) {
+	s := newLoadScenario(t, 3)
+	s.followers[0].maxWriteLatency = 2 * time.Second
+	s.offerLoad(2 * time.Second)
+	s.leader.process.resumeTime = s.now + time.Hour
+	var failure error
+	if duration := s.measureFailover(); duration > time.Second {
+		failure = fmt.Errorf("the first commit has taken %v", duration)
+	}
+	knownbug.ExpectFailure(t, "commit-waits-for-a-slow-follower", "the first commit has taken", failure)
 }
 
 func TestLagHistoryKeepsItsOldestSample(t *testing.T) {
