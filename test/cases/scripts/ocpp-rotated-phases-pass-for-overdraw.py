@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Two single-phase vehicles draw 16 A each from different phases of a station with a limit of 16 A, which keeps its trust (P8).
 
-Each connector's meter calls its own first phase L1. With --overdraw, both connectors have the same phase, and the station must lose its trust.
+Each connector's meter calls its own first phase L1, and the station reconnects once. With --overdraw, both connectors have the same phase, and the station must lose its trust.
 """
 
 import sys
@@ -28,6 +28,8 @@ def check_trust():
         for connector_id in station.connectors:
             station.plug_vehicle(connector_id, f"DRIVER-{connector_id}")
         wait_until(lambda: station.get_amps() == 32, 30, "both vehicles draw 16 A")
+        time.sleep(8)
+        station.needs_reconnect = True
         measure_until(lambda: cluster.get_explanation("a").get("fault"), 25)
         fault = cluster.get_explanation("a").get("fault")
         return bool(fault) == IS_OVERDRAW, f"expected {'a' if IS_OVERDRAW else 'no'} fault, got {fault}"

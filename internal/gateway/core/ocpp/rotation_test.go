@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -54,4 +55,30 @@ func TestCurrentsOfConnectorsAreAddedByThePhasesOfTheSupply(t *testing.T) {
 			require.Equal(t, test.expectedAmps, h.status.Ocpp.GetMeasuredAmps(), test)
 		})
 	}
+}
+
+func TestSamplesThatPrecedeTheRotationsShowNoOverdraw(t *testing.T) {
+	for rotations, expectedAmps := range map[string]int32{"1.RST,2.STR": 16, "1.RST,2.RST": 32, "": 32} {
+		h := newScriptedHarness(t, codec.Version16)
+		h.encoding.ConnectorCount, h.encoding.PhaseCount = 2, 3
+		h.charger.Config.ReportedSettings = map[string]string{"ConnectorPhaseRotation": rotations}
+		h.connect()
+		h.receiveSamples(1, `{"measurand":"Current.Import","phase":"L1","value":"16"}`)
+		h.isStalled = true
+		h.sendGrant(20, 20)
+		h.receiveSamples(2, `{"measurand":"Current.Import","phase":"L1","value":"16"}`)
+		require.Nil(t, h.status.Ocpp.MeasuredAmps, rotations)
+		h.isStalled = false
+		h.advance(time.Second)
+		require.Equal(t, expectedAmps, h.status.Ocpp.GetMeasuredAmps(), rotations)
+	}
+}
+
+func TestUnansweredReadOfTheRotationsHidesAnOverdrawOnlyForSeconds(t *testing.T) {
+	h := newScriptedHarness(t, codec.Version16)
+	h.encoding.ConnectorCount, h.encoding.PhaseCount, h.isStalled = 2, 3, true
+	h.exchange()
+	h.receiveSamples(1, `{"measurand":"Current.Import","phase":"L1","value":"32"}`)
+	h.advance(7 * time.Second)
+	require.EqualValues(t, 32, h.status.Ocpp.GetMeasuredAmps())
 }

@@ -213,7 +213,7 @@ func (s *Session) Step(now time.Time) Output {
 		s.stepSkippedDefaults(now)
 		s.stepTransactions(now)
 		s.stepSharedLimit(now)
-		s.stepRotations()
+		s.stepRotations(now)
 		s.stepLevelZero(now)
 		s.stepSetup(now)
 		s.stepTemporaryGuard(now)

@@ -59,7 +59,7 @@ func (s *Station) FillMeasurement(now time.Time, extension *chargerpb.OcppStatus
 		}
 	}
 	// The owner reads one sum for each time, so it would ignore a held sample after a partial sum.
-	if !oldest.IsZero() && s.findHeldLoadDeadline().IsZero() {
+	if !oldest.IsZero() && s.findHeldLoadDeadline().IsZero() && s.rotationsDueAt.IsZero() {
 		extension.MeasuredAmps, extension.MeasuredAt = new(int32(math.Round(slices.Max(sums[:])))), oldest.UnixMicro()
 		extension.IsMeasurementLowerBound = extension.IsMeasurementLowerBound || slices.Max(latestSums[:]) >= slices.Max(sums[:])+1
 	}

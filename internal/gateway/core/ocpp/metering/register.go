@@ -150,7 +150,7 @@ func (r *Register) recordStart(startWh float64, isOfInlet bool) {
 	switch earlierWh := r.startWh - startWh; {
 	case !r.hasRegister || r.startWh == 0 && r.energyWh == 0:
 		r.registerWh = startWh
-	case r.hasStart || isOfInlet != r.hasInletOrigin || earlierWh < 0 || earlierWh > maxBatteryWh || startWh == 0 && earlierWh > minLifetimeWh:
+	case r.hasStart || r.hasJumped || isOfInlet != r.hasInletOrigin || earlierWh < 0 || earlierWh > maxBatteryWh || startWh == 0 && earlierWh > minLifetimeWh:
 		return
 	default:
 		r.energyWh += earlierWh

@@ -71,3 +71,13 @@ func TestLateStartConfirmsAReadingBelowTheFirstSample(t *testing.T) {
 	}
 	require.InDelta(t, 600, register.GetEnergyWh(), 0)
 }
+
+func TestLateStartAddsNoJump(t *testing.T) {
+	var register metering.Register
+	for index, riseWh := range []float64{300, 600, 50_900, 51_200} {
+		register.Record(metering.Reading{RegisterWh: new(5e6 + riseWh), IsLive: true}, startedAt.Add(time.Duration(index)*time.Minute), 22_000)
+	}
+	register.Record(metering.Reading{StartWh: new(5e6), RegisterWh: new(5e6 + 51_500), IsLive: true, IsFinal: true}, startedAt.Add(4*time.Minute), 22_000)
+	require.InDelta(t, 900, register.GetEnergyWh(), 0)
+	require.True(t, register.HasJumped())
+}

@@ -2,8 +2,10 @@ package metering
 
 import (
 	"strings"
+	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/connector"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -15,17 +17,44 @@ type rotation struct {
 	isKnown      bool
 }
 
-// SetRotation takes the phase rotation of an existing connector, such as "STR". Any other text than a permutation of "RST" rotates nothing.
-func (s *Station) SetRotation(id int32, text string) {
+// parseRotation takes a text such as "STR". Any other than a permutation of "RST" is unknown.
+func parseRotation(text string) rotation {
+	text = strings.ToUpper(text)
 	parsed := rotation{isKnown: len(text) == topology.PhaseCount}
 	for supplyPhase, letter := range "RST" {
-		if phase := strings.IndexRune(strings.ToUpper(text), letter); phase >= 0 && parsed.isKnown {
+		if phase := strings.IndexRune(text, letter); phase >= 0 && parsed.isKnown {
 			parsed.supplyPhases[phase] = uint8(supplyPhase)
 		} else {
 			parsed.isKnown = false
 		}
 	}
-	s.getOutlet(id).rotation = parsed
+	return parsed
+}
+
+// AwaitRotations withholds the sum of the outlets until SetRotations, or until a prompt charger would have answered.
+func (s *Station) AwaitRotations(now time.Time) {
+	s.rotationsDueAt = now.Add(connector.NextReportTimeout)
+}
+
+// SetRotations takes the phase rotations by the ids of the connectors, once, and applies them to the samples so far.
+func (s *Station) SetRotations(textsByID []string) {
+	s.rotationsDueAt = time.Time{}
+	for id := 1; id < len(textsByID); id++ {
+		if parsed := parseRotation(textsByID[id]); parsed.isKnown && s.connectors.GetConnector(int32(id)) != nil {
+			s.getOutlet(int32(id)).rotation = parsed
+		}
+	}
+	for _, o := range s.outlets {
+		if s.rotateLoad(o, &o.meter.load); o.meter.heldLoad != nil {
+			s.rotateLoad(o, &o.meter.heldLoad.load)
+		}
+		for id := range o.meter.concurrentAmps {
+			var concurrent load
+			copy(concurrent.output.amps.values[:], o.meter.concurrentAmps[id][:])
+			s.rotateLoad(s.outlets[id], &concurrent)
+			copy(o.meter.concurrentAmps[id][:], concurrent.output.amps.values[:])
+		}
+	}
 }
 
 // AddsPhases reports whether the currents of a station with encoding, which may be nil, are added for each of three phases.

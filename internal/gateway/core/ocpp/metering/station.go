@@ -49,6 +49,8 @@ type Station struct {
 	hasOutputSamples, hasExactOutputSamples bool
 	// hasInstantaneousSamples is set while periodic samples show its current, and areSamplesExact if the latest is no lower bound.
 	hasInstantaneousSamples, areSamplesExact bool
+	// rotationsDueAt is zero unless the sum waits for the phase rotations.
+	rotationsDueAt time.Time
 	// limitAmps is that of the accepted grant, and loweredAt the time at which one has last lowered it.
 	limitAmps int32
 	loweredAt time.Time
@@ -130,6 +132,9 @@ func (s *Station) Step(now time.Time, deadlines *timer.Timer) (hasChanged, needs
 	s.addOutlets()
 	hasChanged = s.stepHeldLoads(now, deadlines)
 	hasChanged = s.stepExpiries(now, deadlines) || hasChanged
+	if deadlines.IsDue(now, s.rotationsDueAt) {
+		s.rotationsDueAt, hasChanged = time.Time{}, true
+	}
 	isOverdue := func(id int, _ *outlet) bool { return s.getUnsampledDuration(now, id) > triggerInterval }
 	needsSample = s.needsSample || s.source.GetEncoding() != nil && now.Sub(s.loadTriggeredAt) > triggerInterval && s.countOutlets(isOverdue) > 0
 	s.needsSample = false
