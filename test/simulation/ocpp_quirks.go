@@ -106,7 +106,8 @@ func (w *world) runQuirkSchedule() {
 	w.mustKeepQuirkCap = true
 	change(selected.after)
 	w.runUntil(w.now + steadyDuration)
-	if w.sumQuirkDraw() == 0 {
+	// With lease overloads the base load often fills the cap, so that no vehicle may charge.
+	if w.sumQuirkDraw() == 0 && !w.options.HasLeaseOverload {
 		w.oracle.recordViolation(PropertyConvergence, "no vehicle charges in the case %q", selected.name)
 	}
 }

@@ -42,8 +42,7 @@ var testOptions = map[string]Options{
 	"TestLeaseOverloadSchedules":        {HasLeaseOverload: true, Features: Features{HasMeters: true}},
 	"TestLeaseOverloadOCPPSchedules":    {HasLeaseOverload: true, Features: Features{HasMeters: true, HasOCPP: true}},
 	"TestLeaseOverloadOfflineSchedules": {HasLeaseOverload: true, HasOfflineLimits: true, Features: Features{HasMeters: true}},
-	// The base load often fills the cap of these, so that no vehicle may charge.
-	"TestLeaseOverloadQuirkSchedules": {HasLeaseOverload: true, Features: Features{HasMeters: true, HasOCPP: true, HasQuirks: true}, Properties: safetyProperties},
+	"TestLeaseOverloadQuirkSchedules":   {HasLeaseOverload: true, Features: Features{HasMeters: true, HasOCPP: true, HasQuirks: true}},
 
 	"TestGridMeterSchedules": {HasSlowMeters: true, Features: Features{HasMeters: true, HasOverdraw: true}, runSequence: (*world).runSteadyGridMeter, Properties: safetyProperties},
 
