@@ -23,9 +23,16 @@ type Budget struct {
 	shares sync.Map
 }
 
+// peer is a Conn as a Budget uses it.
+type peer interface {
+	ShutDown()
+	runUntilShutDown(wait func(context.Context) error) error
+	runUntilExpedited(ctx context.Context, wait func(context.Context) error) error
+}
+
 // share is the part of a Budget that one message holds.
 type share struct {
-	conn      *Conn
+	conn      peer
 	byteCount int64
 	// source is the bytes or the reserve of the Budget.
 	source     *semaphore.Weighted
@@ -55,7 +62,7 @@ func (b *Budget) CountShares() (count int) {
 }
 
 // acquireShare blocks until byteCount is free or conn is shut down.
-func (b *Budget) acquireShare(conn *Conn, byteCount int64) (*share, error) {
+func (b *Budget) acquireShare(conn peer, byteCount int64) (*share, error) {
 	acquired := &share{conn: conn, byteCount: byteCount, source: b.bytes, timer: time.AfterFunc(largeMessageTimeout, conn.ShutDown)}
 	if !b.bytes.TryAcquire(byteCount) {
 		if err := conn.runUntilShutDown(func(ctx context.Context) error { return b.waitForShare(ctx, acquired) }); err != nil {
