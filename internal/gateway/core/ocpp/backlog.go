@@ -46,8 +46,13 @@ func (b *backlogState) exists() bool {
 	return b.isBlocked() || !b.endsAt.IsZero()
 }
 
+// isDrainedAt reports whether a call that arrives at now cannot have waited in the charger.
+func (b *backlogState) isDrainedAt(now time.Time) bool {
+	return b.isDrained || now.Sub(b.calledAt) > connector.NextReportTimeout && now.Sub(b.existedAt) > maxCallSilence
+}
+
 func (b *backlogState) recordCall(now time.Time, isQueuedBilling bool) {
-	b.isDrained = b.isDrained || now.Sub(b.calledAt) > connector.NextReportTimeout && now.Sub(b.existedAt) > maxCallSilence
+	b.isDrained = b.isDrainedAt(now)
 	if b.isInherited, b.calledAt = false, now; isQueuedBilling || b.endsAt.After(now.Add(backlogGap)) {
 		b.endsAt = now.Add(backlogGap)
 	}

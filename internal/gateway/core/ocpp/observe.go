@@ -107,7 +107,9 @@ func (s *Session) dateMessage(now time.Time, report *codec.Report, timestamp cod
 			s.clock.timestamps.presumeZone(now.Sub(message.WrittenAt))
 		}
 		if report.MeterStart != "" || report.EventType == "Started" {
-			s.clock.timestamps.verifyInheritedZone(now, message.WrittenAt)
+			if s.clock.timestamps.verifyInheritedZone(now, message.WrittenAt); s.backlog.isDrainedAt(now) {
+				s.clock.timestamps.changeZone(now.Sub(message.WrittenAt))
+			}
 		}
 		s.clock.checkForJump(now, message.WrittenAt)
 		message.OccurredAt = now.Add(min(s.clock.convertTimestamp(now, message.WrittenAt).Sub(now), 0))

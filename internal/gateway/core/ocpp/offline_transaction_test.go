@@ -127,3 +127,19 @@ func TestRestoredOfflineStartGetsNoEnergyOfALaterTransaction(t *testing.T) {
 	require.Zero(t, sessions[0].Amount.GetEnergyWh())
 	require.True(t, sessions[0].LacksFinalReading)
 }
+
+func TestFirstStartAfterAChangeOfTheZoneIsDatedInTheNewOne(t *testing.T) {
+	for _, newOffset := range []time.Duration{time.Hour, 3 * time.Hour} {
+		r := newRecordingRun(t, codec.Version16, 1)
+		for range 2 {
+			r.skipTime(time.Minute)
+			r.receive(`[2,"a","StatusNotification",{"connectorId":1,"status":"Available","timestamp":%q}]`, codec.FormatTime(r.now.Add(2*time.Hour)))
+		}
+		require.EqualValues(t, -7200, r.handover.ZoneSkewSeconds)
+		r.skipTime(time.Hour)
+		startedAt := r.now
+		r.sendMessage(modelMessage{action: "StartTransaction", payload: fmt.Sprintf(`{"connectorId":1,"idTag":"A","meterStart":1000,"timestamp":%q}`, codec.FormatTime(r.now.Add(newOffset)))})
+		sessions, _ := r.readRecords()
+		require.InDelta(t, startedAt.UnixMicro(), sessions[0].Start, 1e6, newOffset)
+	}
+}

@@ -32,9 +32,21 @@ type timestampSkew struct {
 
 // presumeZone takes the skew of a message that is not queued, unless an earlier one has had a timestamp.
 func (t *timestampSkew) presumeZone(skew time.Duration) {
-	if zoneOffset := skew.Round(zoneStep); t.candidateAt.IsZero() && t.confirmed == 0 && zoneOffset.Abs() <= maxZoneOffset && (skew-zoneOffset).Abs() <= 2*skewTolerance {
+	if zoneOffset, isZone := findZoneOffset(skew); isZone && t.candidateAt.IsZero() && t.confirmed == 0 {
 		t.confirmed = zoneOffset
 	}
+}
+
+// changeZone takes the skew of a start that is not queued. It follows summer time at a charger that writes its local time.
+func (t *timestampSkew) changeZone(skew time.Duration) {
+	if zoneOffset, isZone := findZoneOffset(skew); isZone && (zoneOffset-t.confirmed).Abs() == time.Hour {
+		t.confirmed, t.isInherited = zoneOffset, false
+	}
+}
+
+func findZoneOffset(skew time.Duration) (zoneOffset time.Duration, isZone bool) {
+	zoneOffset = skew.Round(zoneStep)
+	return zoneOffset, zoneOffset.Abs() <= maxZoneOffset && (skew-zoneOffset).Abs() <= 2*skewTolerance
 }
 
 // getZoneSkew returns 0 unless a time zone explains the timestamps. Any other skew ends once the clock is set.
