@@ -77,10 +77,3 @@ Test: `TestKnownFaultOfADefaultProfileFromALostSetup`.
 
 This one could be fixed, but each fix costs more than the fault, which needs the disks of all stores rolled back. Outside a setup, nothing tells that profile from a default profile of the CSMS.
 A clear by its id removes every profile at firmware that ignores ids, while a cap relies on the charger. A clear by its purpose and level removes the CSMS's own.
-
-## A clock that is set back undoes a step in an unconfirmed restore
-
-Test: `TestKnownFaults`, "clock correction just after a step".
-
-A profile is a function of the charger's clock, so a clock that returns to before a step has the limit from before it. A grant that repeats the step as its limit ends that, but the clock can go back before any call arrives.
-Only a profile without steps avoids it, and that would cut each vehicle when the cap is saved. The higher limit stays reserved (O4), so no cap is exceeded.

@@ -82,3 +82,19 @@ func TestUnansweredReadOfTheRotationsHidesAnOverdrawOnlyForSeconds(t *testing.T)
 	h.advance(7 * time.Second)
 	require.EqualValues(t, 32, h.status.Ocpp.GetMeasuredAmps())
 }
+
+// A station may divide its limit among its vehicles whatever their phases, so the highest phase does not show that the rest is unused.
+func TestDrawOnDifferentPhasesIsALowerBoundOfTheUsedLimit(t *testing.T) {
+	for _, test := range []struct {
+		rotations, secondPhase string
+		isLowerBound           bool
+	}{{"1.RST,2.STR", "L1", true}, {"", "L2", true}, {"1.RST,2.RST", "L1", false}} {
+		h := newSharedLimitHarness(t)
+		h.encoding.PhaseCount = 3
+		h.charger.Config.ReportedSettings = map[string]string{"ConnectorPhaseRotation": test.rotations}
+		h.sendGrant(32, 32)
+		h.receiveSamples(1, `{"measurand":"Current.Import","phase":"L1","value":"8"}`)
+		h.receiveSamples(2, fmt.Sprintf(`{"measurand":"Current.Import","phase":%q,"value":"8"}`, test.secondPhase))
+		require.Equal(t, test.isLowerBound, h.status.Ocpp.IsMeasurementLowerBound, test)
+	}
+}

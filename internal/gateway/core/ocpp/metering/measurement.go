@@ -12,6 +12,9 @@ import (
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
+// maxImbalanceAmps is the margin that an owner leaves above the draw when it takes unused current away.
+const maxImbalanceAmps = 3
+
 // FillMeasurement sums the outlets' currents, as of the oldest of their samples. The
 // station's own meter counts only if no outlet has a sample.
 func (s *Station) FillMeasurement(now time.Time, extension *chargerpb.OcppStatus) {
@@ -21,6 +24,7 @@ func (s *Station) FillMeasurement(now time.Time, extension *chargerpb.OcppStatus
 		return
 	}
 	var latestSums, sums [topology.PhaseCount]float64
+	var peakSum float64
 	var oldest time.Time
 	var problem string
 	newest := s.findNewestSample()
@@ -52,6 +56,7 @@ func (s *Station) FillMeasurement(now time.Time, extension *chargerpb.OcppStatus
 			for phase := range sums {
 				latestSums[phase] += current.amps[phase]
 			}
+			peakSum += slices.Max(current.amps[:])
 			if oldest.IsZero() || m.load.sampledAt.Before(oldest) {
 				oldest, sums = m.load.sampledAt, s.addConcurrentAmps(m, current.amps)
 			}
@@ -62,6 +67,8 @@ func (s *Station) FillMeasurement(now time.Time, extension *chargerpb.OcppStatus
 	if !oldest.IsZero() && s.findHeldLoadDeadline().IsZero() && s.rotationsDueAt.IsZero() {
 		extension.MeasuredAmps, extension.MeasuredAt = new(int32(math.Round(slices.Max(sums[:])))), oldest.UnixMicro()
 		extension.IsMeasurementLowerBound = extension.IsMeasurementLowerBound || slices.Max(latestSums[:]) >= slices.Max(sums[:])+1
+		// A station may divide its limit among its vehicles whatever their phases.
+		extension.IsMeasurementLowerBound = extension.IsMeasurementLowerBound || peakSum >= slices.Max(latestSums[:])+maxImbalanceAmps
 	}
 	if problem != "" {
 		extension.Warnings = append(extension.Warnings, fmt.Sprintf("sends no meter samples that can be used to check its limit (%s)", problem))
