@@ -70,3 +70,5 @@ The simulation was built at version 5, and each of its entries was applied to th
 
 A budget that is raised in the 5 s before an outage is recorded stays with the site, since nothing tells a lost update from a lost report.
 A new total takes no credit for a cap or another total that the site has.
+
+An edit that raises `settle_seconds` at an offline site still adds those chargers' maximums. The site releases their current by the shorter time, so a vehicle that is as slow as the edit says can really take the depot above its budget.
