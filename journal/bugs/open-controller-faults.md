@@ -19,7 +19,7 @@ The expected failures are those seeds, the files `known_faults*_test.go` in `rec
 | A slow charger applies a limit in a takeover | Its answer to the fence must include that limit (S11). |
 | Old firmware keeps a lowered fallback | If it is cut off it keeps its fallback through the start, so a higher one would break `secured`. |
 | A cap arrives during the acknowledgement of an increase | [Fixed](cut-below-target-during-acknowledgement.md) for firmware that declares `forbids_increase`. Other firmware would rise under a pending cap. |
-| A wide daily rule's end in a new time zone | Not tried. The store would have to resend all such rules with each zone, and that work has delayed safety cuts before. No cap depends on that end (`TestWideDailyRuleEndsByTheClockOfANewTimeZone`). |
+| A wide daily rule's end in a new time zone | [Fixed](daily-rule-ends-by-outdated-offset.md). |
 
 ## Status and history
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -95,27 +96,62 @@ func listLastingRules(active []*wire.Rule, now time.Time) (list []lastingRules) 
 	return list
 }
 
+// listDecisiveBySchedule returns the decisive ones among the rules of each schedule, in id order.
+func listDecisiveBySchedule(list []*wire.Rule) (result []*wire.Rule) {
+	bySchedule := map[rules.Schedule]*decisiveRules{}
+	for _, rule := range list {
+		schedule := rule.GetSchedule()
+		if bySchedule[schedule] == nil {
+			bySchedule[schedule] = &decisiveRules{}
+		}
+		bySchedule[schedule].offerRule(rule)
+	}
+	for _, decisive := range bySchedule {
+		result = append(result, decisive.appendRules(nil)...)
+	}
+	return wire.SortRules(result)
+}
+
 // listDecisiveRules returns a few rules that have the effect of all active ones that outlast storeTime.
-func (s WideSelection) listDecisiveRules(storeTime unit.StoreTime) []*wire.Rule {
+// hasEnded decides that for the daily ones, and is nil if none has ended.
+func (s WideSelection) listDecisiveRules(storeTime unit.StoreTime, hasEnded func(*wire.Rule) bool) []*wire.Rule {
 	var ofLabels, ofFleet decisiveRules
 	for _, group := range s.groups {
-		count, _ := slices.BinarySearchFunc(group.lasting, storeTime, func(l lastingRules, t unit.StoreTime) int { return cmp.Compare(t, l.until) })
-		switch {
-		case count == 0:
-		case group.active[0].Scope.Fleet:
-			ofFleet.merge(&group.lasting[count-1].decisiveRules)
-		default:
-			ofLabels.merge(&group.lasting[count-1].decisiveRules)
+		if len(group.active) == 0 {
+			continue
 		}
+		decisive := &ofLabels
+		if group.active[0].Scope.Fleet {
+			decisive = &ofFleet
+		}
+		if count, _ := slices.BinarySearchFunc(group.lasting, storeTime, func(l lastingRules, t unit.StoreTime) int { return cmp.Compare(t, l.until) }); count > 0 {
+			decisive.merge(&group.lasting[count-1].decisiveRules)
+		}
+		group.offerDailyRules(decisive, hasEnded)
 	}
 	return ofFleet.appendRules(ofLabels.appendRules(nil))
+}
+
+// offerDailyRules scans the schedules only if one of the lowest rules has ended.
+func (p *widePhases) offerDailyRules(decisive *decisiveRules, hasEnded func(*wire.Rule) bool) {
+	switch {
+	case len(p.daily) == 0:
+	case hasEnded == nil || !slices.ContainsFunc(p.lowestDaily.appendRules(nil), hasEnded):
+		decisive.merge(&p.lowestDaily)
+	default:
+		for _, rule := range p.daily {
+			if !hasEnded(rule) {
+				decisive.offerRule(rule)
+			}
+		}
+	}
 }
 
 // SetWideRules replaces the fleet and label rules that the policy shares with other
 // depots, and reports whether the limits changed.
 func (p *Policy) SetWideRules(selection WideSelection) (changed bool) {
 	p.wide = selection
-	return p.setDecisiveRules(selection.listDecisiveRules(0))
+	return p.setDecisiveRules(selection.listDecisiveRules(0, nil))
 }
 
 func (p *Policy) setDecisiveRules(decisive []*wire.Rule) (changed bool) {
@@ -131,6 +167,6 @@ func (p *Policy) setDecisiveRules(decisive []*wire.Rule) (changed bool) {
 
 // HasNewSafetyRule reports whether a safety rule that decides an effect did not do so in previous.
 func (s WideSelection) HasNewSafetyRule(previous WideSelection) bool {
-	known := previous.listDecisiveRules(0)
-	return slices.ContainsFunc(s.listDecisiveRules(0), func(rule *wire.Rule) bool { return rule.IsSafety() && !slices.Contains(known, rule) })
+	known := previous.listDecisiveRules(0, nil)
+	return slices.ContainsFunc(s.listDecisiveRules(0, nil), func(rule *wire.Rule) bool { return rule.IsSafety() && !slices.Contains(known, rule) })
 }

@@ -115,10 +115,10 @@ func (p *Policy) Clone() *Policy {
 }
 
 // CloneAt is CloneStored without the rules that end by storeTime. hasEnded decides that for the depot's
-// own rules. The wide rules stay shared, so it costs nothing for their number.
+// own rules and for daily ones. The wide rules stay shared, so only their distinct daily schedules add to its cost.
 func (p *Policy) CloneAt(storeTime unit.StoreTime, hasEnded func(*wire.Rule) bool) *Policy {
 	clone := p.CloneStored()
-	clone.setDecisiveRules(p.wide.listDecisiveRules(storeTime))
+	clone.setDecisiveRules(p.wide.listDecisiveRules(storeTime, hasEnded))
 	clone.Apply(nil, p.ListOwnRuleIDs(hasEnded))
 	return clone
 }

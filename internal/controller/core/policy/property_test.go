@@ -162,10 +162,10 @@ func TestSharedWideRulesMatchAScan(t *testing.T) {
 			}
 			requireEffects(t, active, subject)
 			// The daily rules that are active end at 11:00 in UTC.
-			windowEnd := unit.StoreTime((11 * time.Hour).Microseconds())
-			require.Equal(t, subject.Limits, subject.CloneAt(windowEnd-1, nil).Limits)
+			windowEnd, zone := unit.StoreTime((11 * time.Hour).Microseconds()), time.FixedZone("east", 7200)
+			require.Equal(t, subject.Limits, subject.CloneAt(windowEnd-1, newEndCheck(windowEnd-1, zone)).Limits)
 			maps.DeleteFunc(active, func(_ string, rule *wire.Rule) bool { return rule.Daily != nil })
-			require.Equal(t, policy.New(modelLayout, slices.Collect(maps.Values(active))).Limits, subject.CloneAt(windowEnd, nil).Limits)
+			require.Equal(t, policy.New(modelLayout, slices.Collect(maps.Values(active))).Limits, subject.CloneAt(windowEnd, newEndCheck(windowEnd, zone)).Limits)
 			all, upcoming := policy.New(modelLayout, scheduled), policy.New(modelLayout, slices.Collect(selection.IterateUpcoming()))
 			require.Equal(t, []any{all.Caps, all.SafetyCaps, all.Chargers}, []any{upcoming.Caps, upcoming.SafetyCaps, upcoming.Chargers})
 		}

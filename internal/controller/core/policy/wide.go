@@ -49,7 +49,11 @@ type widePhases struct {
 	// firstRuleID orders the groups.
 	firstRuleID       string
 	active, scheduled []*wire.Rule
-	lasting           []lastingRules
+	// lasting covers the active rules that are not daily. The others end by each depot's own time zone, so daily has
+	// the decisive ones of each schedule, and lowestDaily those of all schedules.
+	lasting     []lastingRules
+	daily       []*wire.Rule
+	lowestDaily decisiveRules
 	// upcoming has the decisive ones among the scheduled rules of each schedule.
 	upcoming []*wire.Rule
 	// safetyVersion is the highest version of a scheduled safety rule.
@@ -192,31 +196,29 @@ func newWideGroup(list []*wire.Rule, update *wire.WideRuleUpdate) *wideGroup {
 
 func newWidePhases(list []*wire.Rule, update *wire.WideRuleUpdate, utcOffsetSeconds int32) *widePhases {
 	phases := &widePhases{firstRuleID: list[0].Id}
-	bySchedule := map[rules.Schedule]*decisiveRules{}
+	var daily, other, upcoming []*wire.Rule
 	for _, rule := range list {
-		schedule := rule.GetSchedule()
-		if update.IsRuleActive(rule, utcOffsetSeconds) {
-			phases.active = append(phases.active, rule)
-		} else {
+		switch {
+		case !update.IsRuleActive(rule, utcOffsetSeconds):
 			phases.scheduled = append(phases.scheduled, rule)
+		case rule.Daily != nil:
+			phases.active, daily = append(phases.active, rule), append(daily, rule)
+		default:
+			phases.active, other = append(phases.active, rule), append(other, rule)
 		}
 		// A rule that is active only because clocks disagree keeps its steps for the start by the store's clock (S18).
-		if schedule.IsActive(update.Clock.GetUnixMicros(), utcOffsetSeconds) {
+		if schedule := rule.GetSchedule(); schedule.IsActive(update.Clock.GetUnixMicros(), utcOffsetSeconds) {
 			continue
 		}
-		if bySchedule[schedule] == nil {
-			bySchedule[schedule] = &decisiveRules{}
-		}
-		bySchedule[schedule].offerRule(rule)
-		if rule.IsSafety() {
+		if upcoming = append(upcoming, rule); rule.IsSafety() {
 			phases.safetyVersion = max(phases.safetyVersion, rule.Version)
 		}
 	}
-	for _, decisive := range bySchedule {
-		phases.upcoming = append(phases.upcoming, decisive.appendRules(nil)...)
+	phases.upcoming, phases.daily = listDecisiveBySchedule(upcoming), listDecisiveBySchedule(daily)
+	for _, rule := range phases.daily {
+		phases.lowestDaily.offerRule(rule)
 	}
-	wire.SortRules(phases.upcoming)
-	phases.lasting = listLastingRules(phases.active, time.UnixMicro(update.Clock.GetUnixMicros()).In(time.FixedZone("", int(utcOffsetSeconds))))
+	phases.lasting = listLastingRules(other, time.UnixMicro(update.Clock.GetUnixMicros()).UTC())
 	return phases
 }
 
@@ -277,6 +279,14 @@ func (s WideSelection) ListRules() (active, scheduled []*wire.Rule) {
 func (s WideSelection) CountUpcoming() (count int) {
 	for _, group := range s.groups {
 		count += len(group.upcoming)
+	}
+	return count
+}
+
+// CountActiveDaily returns the most daily rules whose ends Policy.CloneAt must check.
+func (s WideSelection) CountActiveDaily() (count int) {
+	for _, group := range s.groups {
+		count += len(group.daily)
 	}
 	return count
 }

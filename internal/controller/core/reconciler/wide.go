@@ -50,5 +50,5 @@ func (r *Reconciler) getSharedPlanInterval() time.Duration {
 	if r.config.CountDepots == nil {
 		return 0
 	}
-	return time.Duration(r.selection.CountUpcoming()*r.config.CountDepots()) * sharedPlanIntervalPerRule
+	return time.Duration((r.selection.CountUpcoming()+r.selection.CountActiveDaily())*r.config.CountDepots()) * sharedPlanIntervalPerRule
 }
