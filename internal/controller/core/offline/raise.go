@@ -39,21 +39,35 @@ func (d *Divider) Update(now unit.Instant, storeTime unit.StoreTime, levels []*L
 
 func (d *Divider) computeIdeals(levels []*Level, room layout.Counters) {
 	d.subtractArrivals(room, raiseReservePercent)
+	if d.divideLevels(levels, nil) {
+		// What firmware without steps cannot keep at the last level goes to the others at the earlier ones.
+		d.subtractArrivals(room, raiseReservePercent)
+		d.divideLevels(levels, slices.Clone(levels[len(levels)-1].ideal))
+	}
+}
+
+// divideLevels sets the ideals. lastIdeal is nil, or bounds the members that lack steps. Those get their ideal of
+// the last level at all levels, and hasUnusedCurrent reports whether that has lowered one.
+func (d *Divider) divideLevels(levels []*Level, lastIdeal []unit.Amps) (hasUnusedCurrent bool) {
 	standbyRoom, previous := d.standbyFree, []unit.Amps(nil)
 	for _, level := range levels {
 		for index := range d.Members {
-			d.upperAmps[index] = level.clampShare(index, d.Members[index].MaxAmps, previous)
+			m := &d.Members[index]
+			if d.upperAmps[index] = level.clampShare(index, m.MaxAmps, previous); m.LacksSteps && lastIdeal != nil {
+				d.upperAmps[index] = min(d.upperAmps[index], lastIdeal[index])
+			}
 		}
 		d.divide(level.Capacity, standbyRoom, level.Shares, level.ideal)
 		standbyRoom, previous = nil, level.ideal
 	}
 	for index := range d.Members {
 		for _, level := range levels {
-			if d.Members[index].LacksSteps {
-				level.ideal[index] = previous[index]
+			if d.Members[index].LacksSteps && level.ideal[index] != previous[index] {
+				level.ideal[index], hasUnusedCurrent = previous[index], true
 			}
 		}
 	}
+	return hasUnusedCurrent
 }
 
 // raiseShares makes the large raises that are due, and then the largest of the others until the shortfall is small.

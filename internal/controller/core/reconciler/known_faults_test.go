@@ -361,18 +361,6 @@ func TestCapThatIsSavedWhileTheOwnersClockStandsStillHasNoGap(t *testing.T) {
 	}), "the history has a gap")
 }
 
-func TestShareThatFirmwareWithoutStepsCannotKeepGoesToAnotherVehicle(t *testing.T) {
-	f := newOfflineFixture(t, 60, 20, 2)
-	f.devices["a"].lacksSteps = true
-	f.putScheduledCap(0, 2*time.Hour)
-	f.plug("a", "b")
-	f.run(time.Minute)
-	fallbacks := f.listFallbacks()
-	require.Zero(t, fallbacks[0])
-	require.Positive(t, fallbacks[1])
-	expectFault(t, fallbacks[1] < 20, "a part of the offline limit stays unused")
-}
-
 // The owner dates each confirmation by its request, so one that has taken longer moves the start earlier on the owner's clock.
 func TestCapThatStartsJustAfterASettleTimeStaysSecuredAfterASlowConfirmation(t *testing.T) {
 	const latency = 50 * time.Millisecond
