@@ -158,7 +158,7 @@ func (c *Charger) copyOwnCeilings(now unit.Instant, old *Charger) {
 	c.share, c.hasUnknownSteps = old.share, old.hasUnknownSteps
 	c.written.ceiling, c.written.stepDelay, c.written.jumpSum = old.written.ceiling, old.written.stepDelay, old.written.jumpSum
 	c.useOwnCeiling()
-	c.setHighestCeiling(now, c.written.ceiling)
+	c.setHighestCeiling(now, old.account.GetCeiling())
 }
 
 // inheritSiteBounds replaces the stored sum ceilings, which a site neither waits for nor keeps to.

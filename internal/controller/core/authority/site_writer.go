@@ -28,12 +28,22 @@ func (a *Authority) CommitLocally(now unit.Instant, unblocked *layout.ChargerLis
 		}
 		c.increaseWriteNumber, c.hasUnknownSteps = 0, c.written.hasUnknownSteps
 		c.useOwnCeiling()
-		c.recordStoredCeiling(now, c.written.ceiling)
+		c.recordOwnCeiling(now, c.account.GetCeiling())
 		c.queueSiteRecord()
 		c.deferHoldWrite(now)
 	}
 	if w.urgent.Clear(); hasChanged {
 		w.releaseAwaitingHeadroom(unblocked)
+	}
+}
+
+// recordOwnCeiling makes the charger's own ceiling the one that the future caps count. Until its delegation is
+// stored, a successor may find the ceiling stored instead and keep current under it without headroom (D10).
+func (c *Charger) recordOwnCeiling(now unit.Instant, stored ledger.Profile) {
+	if c.AwaitsDelegation() {
+		c.recordStoredCeiling(now, stored.Union(&c.written.ceiling))
+	} else {
+		c.recordStoredCeiling(now, c.written.ceiling)
 	}
 }
 
@@ -111,20 +121,28 @@ func (c *Charger) includeSiteEntry(entry *writeEntry) {
 }
 
 // resolveSiteWrite follows the commit of a write, which a.writer.unresolved no longer has.
-func (a *Authority) resolveSiteWrite(resolved write, unblocked *layout.ChargerList) {
+func (a *Authority) resolveSiteWrite(now unit.Instant, resolved write, unblocked *layout.ChargerList) {
 	for _, entry := range resolved.entries {
 		c, d := &a.chargers[entry.index], &a.site.delegations[entry.index]
 		ceilings := getStoredCeilings(&entry.ceiling)
 		if d.isStored != entry.isDelegated || d.lowest != ceilings {
 			unblocked.Add(entry.index)
 		}
+		wasAwaited := c.AwaitsDelegation()
 		*d = delegation{isStored: entry.isDelegated, lowest: ceilings, highest: ceilings, sent: d.sent}
-		c.useOwnCeiling()
+		if c.useOwnCeiling(); wasAwaited {
+			c.recordOwnCeiling(now, entry.ceiling)
+			a.writer.releaseAwaitingHeadroom(unblocked)
+		}
 		c.resolveFlags(resolved.number, &entry, unblocked)
 	}
 	for _, later := range a.writer.unresolved {
 		for entry := range slices.Values(later.entries) {
-			a.chargers[entry.index].includeSiteEntry(&entry)
+			c := &a.chargers[entry.index]
+			if c.includeSiteEntry(&entry); c.AwaitsDelegation() && !entry.isDelegated {
+				highest := c.account.GetCeiling()
+				c.recordOwnCeiling(now, highest.Union(&entry.ceiling))
+			}
 		}
 	}
 }

@@ -329,7 +329,7 @@ func (a *Authority) ResolveWrite(now unit.Instant, number uint64, unblocked *lay
 	resolved := w.unresolved[position]
 	w.unresolved = slices.Delete(w.unresolved, 0, position+1)
 	if a.site != nil {
-		a.resolveSiteWrite(resolved, unblocked)
+		a.resolveSiteWrite(now, resolved, unblocked)
 		return
 	}
 	for _, entry := range resolved.entries {
