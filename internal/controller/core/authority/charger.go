@@ -41,6 +41,9 @@ type Charger struct {
 	share           shareState
 	// reportedShareAmps is the argument of RecordReportedShare.
 	reportedShareAmps unit.Amps
+	// inheritedEnd is from RecordInheritedEnd. hasInheritedEnd lasts until a reboot, or a grant that is no cut within that end.
+	inheritedEnd    unit.Instant
+	hasInheritedEnd bool
 	// setupWriteNumber is that of the first write with isConfigured, until the store has it, and otherwise 0.
 	setupWriteNumber uint64
 	// increaseWriteNumber is the same for the first write with PendingIncrease.

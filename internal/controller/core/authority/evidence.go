@@ -52,6 +52,7 @@ func (c *Charger) AcceptReboot(now unit.Instant, report Report) Report {
 
 func (c *Charger) adoptReport(now unit.Instant, report Report, steps []ledger.Step) Report {
 	previousAmps, fallbackAmps, stepDelay := c.account.GetExposure(), c.account.GetFallbackExposure(), c.account.GetStepDelay()
+	c.hasInheritedEnd = false
 	// A report that arrives after its lease was released must not bring it back:
 	// that current may have been given away, and renewals need no headroom (S5).
 	report.LimitAmps = min(report.LimitAmps, max(previousAmps, report.FallbackAmps))

@@ -134,6 +134,7 @@ func (c *Charger) Issue(now unit.Instant, grant ledger.Profile, anchoredAt unit.
 	if isIncrease {
 		c.checkIncrease(grant.LimitAmps)
 	}
+	c.hasInheritedEnd = !isIncrease && grant.IsMetered() && c.UsesInheritedEnd()
 	dropAmps := c.recordFallback(grant.FallbackAmps)
 	c.sequence++
 	if c.held.followsSite = c.held.followsSite || c.hasUnknownSteps; c.config.OCPP != nil || c.held.followsSite || c.authority.site != nil {

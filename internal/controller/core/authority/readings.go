@@ -94,27 +94,54 @@ func (a *Authority) GetStaleSum(counter int32) unit.Amps {
 // GetReadingsEnd returns when the charger must be within its worst-case share at the latest. If one of
 // two meters fails, a grant may run to the other's end only once the sums fit without the first.
 func (c *Charger) GetReadingsEnd() unit.Instant {
+	end, _ := c.findReadingsEnd()
+	return end
+}
+
+// UsesInheritedEnd reports whether GetReadingsEnd rests on RecordInheritedEnd. A grant must then step no later than the predecessor's.
+func (c *Charger) UsesInheritedEnd() bool {
+	if !c.hasInheritedEnd {
+		return false
+	}
+	_, isInherited := c.findReadingsEnd()
+	return isInherited
+}
+
+// RecordInheritedEnd follows AcceptFence, and takes when the first step of the predecessor's grant is due. This owner may be unable
+// to date the reading on which that limit rests. A cut can still last until that step, since it allows less at every instant.
+func (c *Charger) RecordInheritedEnd(end unit.Instant) {
+	for _, step := range c.account.GetLatestSteps() {
+		if step.From == ledger.ReadingsEnd && c.sequence == 0 {
+			c.inheritedEnd, c.hasInheritedEnd = min(end, step.Latest), true
+		}
+	}
+}
+
+func (c *Charger) findReadingsEnd() (end unit.Instant, isInherited bool) {
 	a, s := c.authority, &c.authority.readings
 	// The restore may have lost a high reading of a meter that is silent now, and then only the predecessor's shares fit (S15).
 	if a.isUnconfirmed && s.lacksReading {
-		return unit.DistantPast
+		return unit.DistantPast, false
 	}
 	end, own := s.end, a.layout.GetChargerCounter(c.index)
 	// Once every meter has reported again, no limit needs a reading that a restore has lost.
 	mayUseLostReading := c.share == shareUnknown && s.lacksReading || s.mayUseDiscardedReading
 	if s.staleSums == nil && !mayUseLostReading {
-		return end
+		return end, false
 	}
 	for _, counter := range c.config.Counters {
 		switch capAmps := a.policy.Caps[counter]; {
 		case a.ledger.GetBound(counter) <= capAmps:
 		case mayUseLostReading:
-			return unit.DistantPast
+			return unit.DistantPast, false
 		case s.staleSums[counter] > capAmps || s.staleSums[own] < c.account.GetExposure():
 			end = s.staleEnd
 		}
 	}
-	return end
+	if inheritedEnd := min(c.inheritedEnd, s.end); c.hasInheritedEnd && inheritedEnd > end {
+		return inheritedEnd, true
+	}
+	return end, false
 }
 
 // GetWorstCaseShare returns the most that a grant may allow after the readings end.

@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"slices"
+	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
@@ -40,6 +41,18 @@ func readShare(status *chargerpb.Status) unit.Amps {
 		}
 	}
 	return unit.Amps(amps)
+}
+
+// readFirstStep follows the acceptance of the answer to a fence.
+func (n *native) readFirstStep(now unit.Instant, status *chargerpb.Status) {
+	if !status.SupportsSteps || !status.ListsSteps || len(status.Steps) == 0 {
+		return
+	}
+	n.firstStepClock = status.Clock + meter.Hold.Microseconds()
+	for _, step := range status.Steps {
+		n.firstStepClock = min(n.firstStepClock, max(step.GetClock(), status.Clock))
+	}
+	n.Authority.RecordInheritedEnd(now.Add(time.Duration(n.firstStepClock-status.Clock) * time.Microsecond))
 }
 
 // appendTo appends copies, because mergeGrantSteps modifies its argument.

@@ -23,6 +23,8 @@ type native struct {
 	// fenceAnchor is that of the answer to the fence.
 	fenceAnchor    anchor
 	inheritedSteps inheritedSteps
+	// firstStepClock is that of the predecessor's first step, if that answer has listed one.
+	firstStepClock int64
 	// hasUnlistedSteps is set if that answer did not show the predecessor's steps.
 	hasUnlistedSteps bool
 	// isFenceExpected is set while the charger counts in firstRenewals.unfencedCount.
@@ -119,6 +121,7 @@ func (n *native) readLimits(now unit.Instant, route Route, status *chargerpb.Sta
 		n.acceptFence(now)
 		n.inheritedSteps, n.hasUnlistedSteps = readInheritedSteps(a, status), status.SupportsSteps && !status.ListsSteps
 		a.RecordReportedShare(readShare(status))
+		n.readFirstStep(now, status)
 	case !isFenced:
 		n.isResendDue = n.isResendDue || !n.IsAwaiting()
 		return needsService || n.isResendDue

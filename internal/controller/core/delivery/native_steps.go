@@ -236,7 +236,11 @@ func (n *native) getReadingsLead(now unit.Instant) time.Duration {
 
 // getReadingsDelay returns the time from an anchor to the step. The owner's clock may be 1% fast.
 func (n *native) getReadingsDelay(from anchor) time.Duration {
-	return shortenStepDelay(n.getReadingsEnd().Sub(from.receivedAt) / 100 * 99)
+	delay := shortenStepDelay(n.getReadingsEnd().Sub(from.receivedAt) / 100 * 99)
+	if n.Authority.UsesInheritedEnd() { // The answer to the fence may have been delayed, which makes that end too late.
+		return min(delay, time.Duration(max(n.firstStepClock-from.clock, 0))*time.Microsecond)
+	}
+	return delay
 }
 
 // needsNewerAnchor reports whether terms should wait for the confirmation of the newest Status, because their

@@ -8,7 +8,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 func TestRenamingACircuitBesideANewChargerStopsNoVehicle(t *testing.T) {
@@ -37,19 +37,12 @@ func TestRenamingACircuitStopsNoUncontrolledCharger(t *testing.T) {
 	expectFault(t, isStoppedByRename(t, topology.TrustUncontrolled), "the vehicle stops while its charger drains")
 }
 
-func TestMeterThatStopsAsAControllerStartsStopsNoVehicle(t *testing.T) {
-	f := newFallbackFreeFixture(t, 44, 0, 32, 32)
-	f.depot.Circuits = append(f.depot.Circuits,
-		&wire.Circuit{Id: "panel", Parent: "main", RatingAmps: 64, MaxBaseLoadAmps: 40},
-		&wire.Circuit{Id: "workshop", Parent: "main", RatingAmps: 64, MaxBaseLoadAmps: 4})
-	f.putTopology()
-	f.saveReading("panel", 0, 0, 0)
-	f.saveReading("workshop", 0, 0, 0)
-	f.run(3 * time.Second)
-	f.requireLimits(22, 22)
+func TestMeterThatStopsAsAControllerStartsStopsNoFirmwareThatListsNoSteps(t *testing.T) {
+	f := newStoppedMeterFixture(t)
+	for _, d := range f.devices {
+		d.changeStatus = func(status *chargerpb.Status) { status.ListsSteps = false }
+	}
 	f.clearLogs()
-	delete(f.meterAmps, "workshop")
-	f.timeline = meter.Timeline{}
 	f.takeOver()
 	f.run(15 * time.Second)
 	f.requireLimits(20, 20)
