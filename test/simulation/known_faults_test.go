@@ -34,7 +34,6 @@ var knownFaults = map[string]knownFault{
 	"forgotten charger without a witness":        {Features{HasEdits: true}, func(w *world) { w.runForgottenCharger(false) }, PropertyCaps, "exposure of"},
 	"outdated witness beside restarted gateways": {Features{HasSecondPath: true}, func(w *world) { w.runOutdatedWitness(true) }, PropertyCaps, "was secured at"},
 	"retirement before a confirmation":           {Features{HasSecondPath: true}, (*world).runRetirementBeforeConfirmation, PropertyNoStop, "stops its vehicle"},
-	"stopped meter before a confirmation":        {Features{HasMeters: true}, (*world).runStoppedMeterBeforeConfirmation, PropertyNoStop, "stops its vehicle"},
 	"return of OCPP chargers after a restore":    {Features{HasOCPP: true}, (*world).runReturnOfStations, PropertyNoStop, "is sent 0 A"},
 }
 
@@ -47,8 +46,30 @@ func TestKnownFaults(t *testing.T) {
 	}
 }
 
+// restoreStops follow from the rule that no step or share rises before a restore is confirmed (S15). docs/backup.md lists them.
+var restoreStops = map[string]knownFault{
+	"step of a cap that a restore has lost":  {Features{HasSecondPath: true}, (*world).runStepOfLostCap, PropertyNoStop, "stops its vehicle"},
+	"step of a total after demand has moved": {Features{HasTotals: true}, (*world).runDemandMoveBeforeConfirmation, PropertyNoStop, "stops its vehicle"},
+	"stopped meter before a confirmation":    {Features{HasMeters: true}, (*world).runStoppedMeterBeforeConfirmation, PropertyNoStop, "stops its vehicle"},
+}
+
+func TestStopsBeforeAConfirmationAreSafe(t *testing.T) {
+	t.Parallel()
+	for name, stop := range restoreStops {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			require.Error(t, findFault(t, stop, Options{}), "docs/backup.md lists a stop that no longer occurs")
+		})
+	}
+}
+
 func expectFault(t *testing.T, name string, fault knownFault, options Options) {
 	t.Parallel()
+	knownbug.ExpectFailure(t, name, fault.symptom, findFault(t, fault, options))
+}
+
+// findFault returns nil if no schedule has the fault's symptom, and fails the test after any other violation.
+func findFault(t *testing.T, fault knownFault, options Options) (failure error) {
 	options.Features, options.runSequence, options.Properties = fault.features, fault.run, safetyProperties+","+string(fault.property)
 	failureCount := 0
 	for ; options.Seed < minKnownFaultScheduleCount || failureCount == 0 && options.Seed < maxKnownFaultScheduleCount; options.Seed++ {
@@ -58,11 +79,10 @@ func expectFault(t *testing.T, name string, fault knownFault, options Options) {
 			failureCount++
 		}
 	}
-	var failure error
 	if failureCount > 0 {
 		failure = fmt.Errorf("%s in %d of %d schedules", fault.symptom, failureCount, options.Seed)
 	}
-	knownbug.ExpectFailure(t, name, fault.symptom, failure)
+	return failure
 }
 
 func (w *world) runUntrustedClockBehindStep() {

@@ -9,10 +9,8 @@ import (
 
 // knownStops has a sequence for each cause of a needless stop that a sweep has found.
 var knownStops = map[string]knownFault{
-	"step of a cap that a restore has lost":        {Features{HasSecondPath: true}, (*world).runStepOfLostCap, PropertyNoStop, "stops its vehicle"},
 	"setup of OCPP chargers after a restore":       {Features{HasOCPP: true}, (*world).runRestoreThatKeepsProfiles, PropertyNoStop, "before the confirmation"},
 	"leases after a restore without a witness":     {Features{HasSecondPath: true}, (*world).runRestoreWithoutWitness, PropertyNoStop, "has expired"},
-	"step of a total after demand has moved":       {Features{HasTotals: true}, (*world).runDemandMoveBeforeConfirmation, PropertyNoStop, "stops its vehicle"},
 	"silent charger at its ceiling under a cap":    {Features{HasSecondPath: true}, (*world).runSilentChargerAtCeiling, PropertyNoStop, "the story leaves room"},
 	"silent charger at its ceiling under a total":  {Features{HasTotals: true}, (*world).runSilentChargerAtCeiling, PropertyNoStop, "the story leaves room"},
 	"slow charger that discards its renewals":      {Features{HasSecondPath: true}, (*world).runArrivalAtSlowCharger, PropertyNoStop, "has expired"},

@@ -187,17 +187,6 @@ var needlessStops = map[string]func(t *testing.T) *fixture{
 		f.run(time.Second)
 		return f
 	},
-	"step of a cap that is deleted before a confirmation": func(t *testing.T) *fixture {
-		f := newFallbackFreeFixture(t, 64, 0, 0, 32)
-		f.scheduleCap("stop", 0, 10*time.Second)
-		f.run(time.Second)
-		f.restore()
-		f.run(time.Second)
-		f.deleteRule("stop")
-		f.clearLogs()
-		f.run(10 * time.Second)
-		return f
-	},
 	"settle time beside a meter": func(t *testing.T) *fixture {
 		f := newFallbackFreeFixture(t, 40, 38, 0, 32)
 		f.clearLogs()
