@@ -26,6 +26,9 @@ var evidenceMutations = []directedMutation{
 	{selectRegression("takeover after two meters have stopped"), mutation{"S17 successor dates a stale reading only by the latest one", []edit{
 		{readingsFile, "s.awaitsClock = true", ""},
 	}}},
+	{selectRegression("cuts under an undated reading"), mutation{"S17 cut under an undated reading outlasts the predecessor's step", []edit{
+		{"internal/controller/core/delivery/inherited_steps.go", "n.firstStepClock = min(n.firstStepClock, max(step.GetClock(), status.Clock))", "_ = step"},
+	}}},
 	{[]string{"-run", "^TestFixedCounterexamples$"}, mutation{"admission step counts as ahead by a delayed anchor", []edit{
 		{"internal/controller/core/delivery/native_grants.go", "{n.lease.anchor, n.lease.stepAnchor}", "{n.lease.anchor}"},
 	}}},

@@ -18,6 +18,7 @@ type regression struct {
 var regressions = map[string]regression{
 	"samples of 0 A during refusals":         {sequence{Features{HasOCPP: true}, (*world).runZeroSamplesDuringRefusals}, PropertyAdmission},
 	"takeover after two meters have stopped": {sequence{Features{HasMeters: true}, (*world).runTakeoverAfterTwoStoppedMeters}, PropertyCaps},
+	"cuts under an undated reading":          {sequence{Features{HasMeters: true}, (*world).runCutsUnderUndatedReading}, PropertyCaps},
 	"grants after a stall before a start":    {sequence{Features{HasSecondPath: true}, (*world).runGrantsAfterStall}, PropertyCaps},
 	"lower rating before a secured cap":      {sequence{Features{HasSecondPath: true}, (*world).runLowerRatingBeforeSecuredCap}, PropertyCaps},
 	"scheduled cap after late steps":         {sequence{Features{HasSecondPath: true}, (*world).runCapAfterLateSteps}, PropertyCaps},
@@ -68,6 +69,32 @@ func (w *world) runGrantsAfterStall() {
 	end := w.now + 2*raceDuration
 	w.drawDevice().cutOff(end)
 	w.saveBindingCap("boundary", w.drawBindingAmps(), w.drawDuration(2*time.Second, 15*time.Second))
+	w.runUntil(end)
+}
+
+// runCutsUnderUndatedReading stops a meter just before a takeover by a new controller under a new store leader, and then cuts
+// the chargers off, a preferred one last. A cut may last until the predecessor's step, and no longer (S17).
+func (w *world) runCutsUnderUndatedReading() {
+	for _, m := range w.meters {
+		m.amps = phaseAmps{}
+	}
+	w.runUntil(w.now + 10*time.Second)
+	end := w.now + raceDuration
+	drawOne(w.scheduler, w.meters...).stoppedUntil = end
+	w.runUntil(w.now + w.drawDuration(0, 2*time.Second))
+	w.changeStoreLeader(0)
+	w.restartAllControllers()
+	w.impairLink(w.now + 2*time.Second)
+	w.runUntil(w.now + w.drawDuration(2900*time.Millisecond, 3200*time.Millisecond)) // The reading is stale after 3 s.
+	preferred := w.drawDevice()
+	for _, d := range w.devices {
+		if d != preferred {
+			d.cutOff(end)
+		}
+	}
+	w.saveRule(&wire.Rule{Id: "preferred", Tier: "operator", Scope: &wire.Scope{Charger: preferred.slot.id}, Priority: new(int32(1))})
+	w.runUntil(w.now + w.drawDuration(0, 2*time.Second))
+	preferred.cutOff(end)
 	w.runUntil(end)
 }
 
