@@ -113,7 +113,7 @@ func (c *controller) planDepot(depot *ownedDepot, input *roster.Input) {
 		if result.Failure != "" {
 			c.oracle.reportViolation(PropertyNoPanic, "%s", result.Failure)
 		}
-		if !depot.hasEnded {
+		if c.checkRanks(input, result); !depot.hasEnded {
 			depot.reconciler.HandlePlan(input, result)
 			depot.needsStep = true
 			c.stepDepots()
@@ -240,7 +240,7 @@ func applyOrder(allowed *limits, loads []load) limits {
 		}
 		a.raiseTarget(index, min(equalShares[index], protectedAmps[index]))
 	}
-	// Within a priority, the protected currents come first, then the ranks with their steady and their usable currents, and then the vehicles without one.
+	// Within a priority, the minimums of the protected currents come first, then those currents, then the ranks with their steady and their usable currents, and then the vehicles without one.
 	type turn struct {
 		index, stage int
 		amps         int32
@@ -251,6 +251,7 @@ func applyOrder(allowed *limits, loads []load) limits {
 			if d.steadyAmps > 0 {
 				turns = append(turns, turn{index, 1, max(d.steadyAmps, getLowerAmps(loads[index].demand))})
 			}
+			turns = append(turns, turn{index, -1, min(protectedAmps[index], getLowerAmps(loads[index].demand))})
 			turns = append(turns, turn{index, 0, protectedAmps[index]}, turn{index, 2, max(d.usableAmps, getLowerAmps(loads[index].demand))})
 		} else {
 			turns = append(turns, turn{index, 3, unlimitedAmps})

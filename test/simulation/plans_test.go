@@ -30,6 +30,9 @@ var planMutations = []directedMutation{
 	{selectPlans, mutation{"P4 ranks go before the operator's priority", []edit{
 		{overlayFile, "priority: limit.Priority, ", ""},
 	}}},
+	{selectPlans, mutation{"P4 later departures go first", []edit{
+		{"internal/controller/core/chargeplan/order.go", "cmp.Compare(a.urgency, b.urgency)", "cmp.Compare(b.urgency, a.urgency)"},
+	}}},
 	{selectPlans, mutation{"P4 plan defers a vehicle with a priority", []edit{
 		{overlayFile, "hasCeilings && limit.Priority <= 0", "hasCeilings"},
 		{"internal/controller/core/chargeplan/division.go", " && s.priority <= 0", ""},

@@ -181,7 +181,7 @@ func (a *allocator) listEqualShares(baseLoad phaseSums) []int32 {
 	return shares
 }
 
-// serveInOrder gives, within each priority, the protected currents, then each rank its steady current, then each its usable current, and then the others what is left.
+// serveInOrder gives, within each priority, the minimums of the protected currents, those currents, then each rank its steady current, then each its usable current, and then the others what is left.
 func (a *allocator) serveInOrder(vehicles []*charger, protectedAmps []int32) {
 	type turn struct {
 		*charger
@@ -193,6 +193,7 @@ func (a *allocator) serveInOrder(vehicles []*charger, protectedAmps []int32) {
 			if d.steadyAmps > 0 {
 				turns = append(turns, turn{c, 1, max(d.steadyAmps, a.getLowerAmps(c))})
 			}
+			turns = append(turns, turn{c, -1, min(protectedAmps[c.index], a.getLowerAmps(c))})
 			turns = append(turns, turn{c, 0, protectedAmps[c.index]}, turn{c, 2, max(d.usableAmps, a.getLowerAmps(c))})
 		} else {
 			turns = append(turns, turn{c, 3, unsetAmount})

@@ -99,9 +99,9 @@ func (p *Planner) listJobs() {
 			p.jobs = append(p.jobs, j)
 		}
 	}
-	needs := newNeedModel(s.Completions, p.jobs)
+	p.needs = newNeedModel(s.Completions, p.jobs)
 	for index := range p.jobs {
-		p.jobs[index].setNeed(needs)
+		p.jobs[index].setNeed(p.needs)
 		p.jobs[index].setSteadyAmps(s.Objective)
 	}
 }

@@ -60,6 +60,8 @@ func (s *Session) getDeclaredNeed(ratio int64) need {
 // needModel treats the ratio of a session's true need to its declared need as normally distributed.
 type needModel struct {
 	meanRatio int64
+	// sampleCount is the number of needs that meanRatio rests on, priorCount included.
+	sampleCount int64
 	// typicalWh replaces an unknown need.
 	typicalWh int64
 }
@@ -91,7 +93,7 @@ func newNeedModel(completions []Completion, jobs []job) needModel {
 			censoredRatios = append(censoredRatios, ratio)
 		}
 	}
-	model := needModel{meanRatio: 1000, typicalWh: defaultNeedWh}
+	model := needModel{meanRatio: 1000, sampleCount: count, typicalWh: defaultNeedWh}
 	if declaredCount > 0 {
 		model.typicalWh = declaredWh / declaredCount
 	}

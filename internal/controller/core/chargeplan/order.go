@@ -14,6 +14,9 @@ const (
 	// A charging vehicle is more urgent by the lesser of hysteresisMinutes and hysteresisPercent of its remaining stay.
 	hysteresisMinutes = 60
 	hysteresisPercent = 25
+	// A vehicle that needs over hopelessMinutes more than its stay counts as charging, as leaving that much later, and as needing just its stay.
+	// It would otherwise be the most urgent, and push those that can still be filled into their last minutes.
+	hopelessMinutes = 15
 )
 
 // group orders the jobs of one priority, before their urgency does.
@@ -38,6 +41,8 @@ type progress struct {
 	// group and urgency are the sort key after the operator's priority. Lower is earlier.
 	group   group
 	urgency int64
+	// ownUrgency lets the vehicles with one departure that cannot be filled take turns. For any other it is urgency, or 0.
+	ownUrgency int64
 }
 
 // listProgress returns the present state of each job.
@@ -67,8 +72,13 @@ func (s *progress) updateKey(minute int64) {
 			s.urgency /= 2
 		}
 	default:
+		stayMinutes := s.departureMinute - minute
+		hysteresis := min(100*hysteresisMinutes, hysteresisPercent*stayMinutes)
 		if s.urgency = 100*s.departureMinute - durationPercent*s.profile.getMinutes(s.getCautiousCharge()-s.deliveredCharge); s.isCharging {
-			s.urgency -= min(100*hysteresisMinutes, hysteresisPercent*(s.departureMinute-minute))
+			s.urgency -= hysteresis
+		}
+		if s.ownUrgency = s.urgency; s.isFlexible && s.profile.getMinutes(s.expectedCharge-s.deliveredCharge) > stayMinutes+hopelessMinutes {
+			s.urgency = 100*(s.departureMinute+hopelessMinutes) - durationPercent*stayMinutes - hysteresis
 		}
 	}
 }
@@ -86,6 +96,8 @@ func sortByUrgency(states []*progress, minute int64) {
 			return cmp.Compare(a.group, b.group)
 		case a.urgency != b.urgency:
 			return cmp.Compare(a.urgency, b.urgency)
+		case a.ownUrgency != b.ownUrgency:
+			return cmp.Compare(a.ownUrgency, b.ownUrgency)
 		}
 		return a.index - b.index
 	})

@@ -112,6 +112,11 @@ func (o *Overlay) Apply(now unit.StoreTime, limits *policy.Limits, demands []all
 	o.reserveBaseline(limits, demands, fixedAmps)
 	for remaining := o.claims; len(remaining) > 0; {
 		count := countSamePriority(remaining)
+		for index := range remaining[:count] { // The baseline may have paused one for a vehicle that the plan defers.
+			if c := &remaining[index]; o.directives[c.index].Rank > 0 && c.protectedAmps > 0 {
+				o.headroom.raiseClaim(c, c.minAmps)
+			}
+		}
 		for index := range remaining[:count] {
 			if c := &remaining[index]; o.directives[c.index].Rank > 0 {
 				o.headroom.raiseClaim(c, c.protectedAmps)

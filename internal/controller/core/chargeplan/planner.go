@@ -17,6 +17,7 @@ type Planner struct {
 	snapshot *Snapshot
 	plan     *Plan
 	jobs     []job
+	needs    needModel
 	// slots merges steps into fewer intervals, for the networks.
 	steps, slots []step
 	networks     []network

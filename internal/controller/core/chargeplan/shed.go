@@ -18,6 +18,8 @@ const (
 	minGainPercent = 10
 	// baseLoadDeviationPercent is the uncertainty of the later base load, of which only the present value is known.
 	baseLoadDeviationPercent = 30
+	// commonDeviationPercent scales the standard error of the calibration.
+	commonDeviationPercent = 100
 )
 
 // solveNetworks returns the deficit of the maximum flows under m, summed over the phases.
@@ -69,12 +71,12 @@ func (p *Planner) keepForecasts() {
 func (p *Planner) measureDeficit() {
 	depot := p.snapshot.Layout
 	p.plan.DeficitWh = p.solveNetworks(margins{}) * int64(depot.Voltage) / 60_000
-	isInCut, variance, baseLoadWh := make([]bool, len(p.jobs)), int64(0), int64(0)
+	isInCut, variance, deviationSumWh, baseLoadWh := make([]bool, len(p.jobs)), int64(0), int64(0), int64(0)
 	for phase := range p.networks {
 		n := &p.networks[phase]
 		for index := range n.jobs {
 			if j := &n.jobs[index]; n.graph.IsOnSourceSide(j.node) && !isInCut[j.index] {
-				isInCut[j.index], variance = true, variance+j.deviationWh*j.deviationWh
+				isInCut[j.index], variance, deviationSumWh = true, variance+j.deviationWh*j.deviationWh, deviationSumWh+j.deviationWh
 			}
 		}
 		for slot := range n.slots {
@@ -83,6 +85,9 @@ func (p *Planner) measureDeficit() {
 			}
 		}
 	}
+	// An error of the calibration is the same in all needs.
+	commonWh := min(deviationSumWh*commonDeviationPercent/100, math.MaxInt32)
+	variance += commonWh * commonWh / p.needs.sampleCount
 	baseLoadDeviationWh := min(baseLoadWh*baseLoadDeviationPercent/100, math.MaxInt32)
 	// A square root is correctly rounded, and so the same on every machine.
 	p.plan.IsInfeasible = p.plan.DeficitWh > int64(math.Sqrt(float64(variance+baseLoadDeviationWh*baseLoadDeviationWh)))
@@ -96,16 +101,21 @@ type shedCandidate struct {
 	isHopeless bool
 }
 
-// listShedCandidates sorts by priority, the lowest first, and then by need, the largest first.
+// listShedCandidates sorts by priority, the lowest first, and then by need, the largest first. A need counts less on a phase that lacks less.
 func (p *Planner) listShedCandidates() []shedCandidate {
 	candidates, canSaveJob := make([]shedCandidate, len(p.jobs)), false
+	highestDeficit := int64(1)
+	for phase := range p.networks {
+		highestDeficit = max(highestDeficit, p.networks[phase].getDeficit())
+	}
 	for phase := range p.networks {
 		n := &p.networks[phase]
+		deficitPermille := 1000 * n.getDeficit() / highestDeficit
 		for index := range n.jobs {
 			j := &n.jobs[index]
 			charge := n.getCutCharge(j)
 			if canSaveJob = canSaveJob || charge > 0 && !j.isHopeless; charge > 0 && j.isFlexible {
-				c, score := &candidates[j.index], j.expectedCharge
+				c, score := &candidates[j.index], j.expectedCharge*deficitPermille/1000*deficitPermille/1000
 				if j.isHopeless { // It will be short in any case.
 					score, c.isHopeless = 2*score, true
 				}

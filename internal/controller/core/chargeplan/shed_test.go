@@ -101,3 +101,19 @@ func TestNoneIsShedIfAllAreShortInAnyCase(t *testing.T) {
 		assert.Positive(t, vehicle.ExpectedWh)
 	}
 }
+
+// The first van needs 3 of its 2 hours. The second is charging, and needs 1.9 of its 2.1.
+func TestVehicleThatCannotBeFilledIsNotTheMostUrgent(t *testing.T) {
+	s := newFlatSnapshot(16, van{3, 2}, van{1.9, 2.1})
+	s.Sessions[1].LimitAmps = 16
+	plan := new(chargeplan.Planner).ComputeOrder(s)
+	assert.Equal(t, []int{2, 1}, listValues(plan, func(v chargeplan.Vehicle) int { return v.Rank }))
+}
+
+// The needs are 15.5 hours on phase 1 and 9.5 on the others, in a stay of 10. With the margins, all three phases lack something.
+func TestNeedOnTheScarcePhaseIsShedFirst(t *testing.T) {
+	depot := newDepot(16, 6)
+	depot.Chargers[0].Phases = []int{1}
+	plan := computePlan(newSnapshot(depot, van{2, 10}, van{2.1, 10}, van{2, 10}, van{2, 10}, van{2, 10}, van{1.4, 10}))
+	assert.Equal(t, []int{0}, listShedIndexes(plan))
+}

@@ -15,6 +15,8 @@ import (
 const (
 	// steadyMarginMinutes is the time before its departure at which a vehicle with its steady current is full.
 	steadyMarginMinutes = 45
+	// taperMarginMinutes replaces that for the limit in the taper, where the need is known better.
+	taperMarginMinutes = 30
 	// A steady current stays from plan to plan until it is above maxSteadyPercent of the needed one.
 	maxSteadyPercent = 130
 	// modeHysteresisPermille lowers the margin of an outage mode that the previous plan has had.
@@ -68,9 +70,9 @@ func (p *Planner) needsStandby(j *job) bool {
 	return j.session.IsExpected && j.isFlexible && j.charger.HasDynamicFallback && p.demands[j.session.Charger].MaxAmps == 0
 }
 
-// findSteadyAmps returns the lowest limit from minute on that delivers charge in time, or else the usable current.
-func (j *job) findSteadyAmps(charge, minute int64) unit.Amps {
-	minutes := j.departureMinute - steadyMarginMinutes - max(minute, j.arrivalMinute)
+// findSteadyAmps returns the lowest limit from minute on that delivers charge marginMinutes early, or else the usable current.
+func (j *job) findSteadyAmps(charge, minute, marginMinutes int64) unit.Amps {
+	minutes := j.departureMinute - marginMinutes - max(minute, j.arrivalMinute)
 	if minutes <= 0 || !j.isFlexible {
 		return j.result.usableAmps
 	}
@@ -92,13 +94,13 @@ func (j *job) setSteadyAmps(objective Objective) {
 	if !j.isFlexible || j.isSatisfied {
 		return
 	}
-	if v.SteadyAmps = j.findSteadyAmps(j.expectedCharge, 0); 100*previous.SteadyAmps <= maxSteadyPercent*v.SteadyAmps {
+	if v.SteadyAmps = j.findSteadyAmps(j.expectedCharge, 0, steadyMarginMinutes); 100*previous.SteadyAmps <= maxSteadyPercent*v.SteadyAmps {
 		v.SteadyAmps = min(max(v.SteadyAmps, previous.SteadyAmps), v.usableAmps)
 	}
 	if !j.isInTaper || objective.DefersCharging() {
 		return
 	}
-	if v.taperAmps = j.findSteadyAmps(j.getCautiousCharge(), 0); previous.taperAmps <= v.usableAmps {
+	if v.taperAmps = j.findSteadyAmps(j.getCautiousCharge(), 0, taperMarginMinutes); previous.taperAmps <= v.usableAmps {
 		v.taperAmps = max(v.taperAmps, previous.taperAmps)
 	}
 }
@@ -118,7 +120,7 @@ func (s *progress) getSteadyAmps(current *step) unit.Amps {
 	case current.startMinute == 0 || s.arrivalMinute >= current.startMinute:
 		return min(s.result.SteadyAmps, s.result.getFullAmps())
 	}
-	return s.findSteadyAmps(s.expectedCharge-s.deliveredCharge, current.startMinute)
+	return s.findSteadyAmps(s.expectedCharge-s.deliveredCharge, current.startMinute, steadyMarginMinutes)
 }
 
 // reserveStandby takes the steady currents of the expected jobs, as far as the offline limits leave room

@@ -1,12 +1,11 @@
 package chargeplan_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltra-depots/ampgrant/test/knownbug"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
 // A total's budget leaves out the deferred vehicles, so it may have room only for the minimums of the others.
@@ -18,10 +17,5 @@ func TestDeferredVehicleTakesNoMinimumFromOneWithAFallback(t *testing.T) {
 	overlay := newOverlay(s)
 	s.Layout.SetPhases(s.Limits.Caps, s.Layout.Root, 15)
 	targets := allocateAfter(0, overlay, s, 16, 16, 16)
-	require.Zero(t, targets[0])
-	var failure error
-	if targets[2] == 0 {
-		failure = fmt.Errorf("the vehicle stops beside the targets %v", targets)
-	}
-	knownbug.ExpectFailure(t, t.Name(), "the vehicle stops", failure)
+	require.Equal(t, []unit.Amps{0, 9, 6}, targets)
 }
