@@ -228,3 +228,26 @@ func TestUnregisteredTagThatIsPluggedInAgainIsUnknown(t *testing.T) {
 		assert.Equal(t, expected, f.planVehicle().State)
 	}
 }
+
+func TestLateSampleIsNoDrawAfterACut(t *testing.T) {
+	f := newFixture(t, 48)
+	f.putDefault("")
+	connector := f.reportCharging("", 0.2).CloneVT()
+	connector.Session.SampledAt, f.hours = getMicros(0.01), 0.02
+	f.reportConnectors(0, connector.CloneVT())
+	f.chargers[0].LimitAmps = 6
+	f.observeCharger(0)
+	f.hours, connector.State, connector.Session.SampledAt = 0.03, suspended, getMicros(0.03)
+	connector.Session.EnergyWh += 110
+	f.reportConnectors(0, connector)
+	assert.Equal(t, "unknown", f.planVehicle().State)
+}
+
+func TestAbsentVehicleMayBeAtAChargerThatHasNotAnswered(t *testing.T) {
+	f := newFixture(t, 48)
+	f.putDeparture("d", 8, 3, &wire.Departure{VehicleId: "van"})
+	assert.Equal(t, "on_track", f.planDeparture("d").State)
+	f.chargers[0].HasAnswered = false
+	f.reportDemand(16, 0)
+	assert.Equal(t, "unknown", f.planDeparture("d").State)
+}

@@ -117,7 +117,7 @@ func (d *depot) qualifyState(v *wire.VehicleReadiness, s *stay, unidentifiedInde
 		setUnknown(v, fmt.Sprintf("charger %q does not answer", d.Layout.Chargers[s.charger].ID))
 		return true
 	case unidentifiedIndex >= 0 && !s.isPlugged && !s.hasLeft && v.VehicleId != "" && s.arrival <= d.Now:
-		if v.State == StateShort {
+		if v.State == StateShort || v.State == StateOnTrack {
 			setUnknown(v, fmt.Sprintf("it may be at charger %q, which has not reported its vehicle", d.Layout.Chargers[d.stays[unidentifiedIndex].charger].ID))
 		}
 		return true

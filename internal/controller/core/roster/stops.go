@@ -33,6 +33,9 @@ type sessionTracker struct {
 	retryCount           int
 	// resumedWh is the energy at the end of the latest pause, or at the first report. stoppedWh is that at the latest stop.
 	resumedWh, stoppedWh int64
+	// awaitsSample is set until the energy is from after cutAt, the time of the latest deep cut. An earlier sample lacks what was drawn before that.
+	awaitsSample bool
+	cutAt        unit.Instant
 	// wasSuspended is set if the latest stop was the vehicle's own, and not only the end of its transaction.
 	wasSuspended bool
 	// isStoppedAtZero is set while the stop may be only the firmware's report of a pause.
@@ -56,7 +59,11 @@ func (t *sessionTracker) observeReport(now unit.Instant, report connectors.Repor
 	}
 	// A stop that follows such a cut does not show that the vehicle is full.
 	if c.LimitAmps < min(t.limitAmps, reliableAmps) && !t.hasStopped {
-		t.resumedWh = energyWh
+		t.awaitsSample, t.cutAt = true, now
+	}
+	if t.awaitsSample {
+		sampledAt, isKnown := report.ConvertTime(report.Session.GetSampledAt())
+		t.resumedWh, t.awaitsSample = energyWh, isKnown && sampledAt < t.cutAt
 	}
 	t.limitAmps = c.LimitAmps
 	isPaused := report.State == chargerpb.ConnectorState_CONNECTOR_STATE_SUSPENDED_BY_CHARGER || c.DrawsNothing && c.LimitAmps == 0
