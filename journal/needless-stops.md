@@ -41,3 +41,7 @@ Three seeds of `unfixed_passing_seeds.txt` that had no cause were replayed at 36
 
 Seeds 13000017383, 14100010935 and 14100015918 already pass before the first of them was listed. The seeds that 83837695 added were not replayed. The others have a cause in `bugs/`.
 The 22 failures of the sweep of 442,000 schedules cannot be traced one by one, since their seeds are not listed.
+
+Three new sweeps with about 104,000 schedules found no violation of P1, P3 or P5. The last had 42,480 schedules at 5646ed81, from seed 96,000,000, and three failing seeds, which the [simulator's page](../docs/simulator.md#results) lists.
+Each also fails before these fixes, and matches a listed cause by the end of its trace. In 96000256 the cap still read `secured` for 3 s after the correction, and why it did was not traced.
+A shorter sweep found seed 93000142 of `TestMeterSchedules`: a meter stops in an unconfirmed restore, and reports again 45 ms before a step to 0 A.
