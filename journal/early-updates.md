@@ -96,6 +96,7 @@ One run each at 70 ms and 1% loss, old and new side by side on 3 cores. The new 
 |---|---|
 | `--zone-round-trip 70ms --zone-loss 0.1 --zone-rate 10 --zone-near-round-trip 2ms --meters`, seed 13 | 21 faults, no violation |
 | `--zone-round-trip 20ms --zone-loss 1 --meters`, seed 12 | 30 faults. A rolling restart had changes of 2.6 s. It began about 5 s after a power loss, whose slow changes had not ended, and tests shared the cores |
+| The same for 4.5 minutes, after the later fixes and with nothing else on its cores | 30 faults, no violation. A rolling restart had changes of 0.49 s |
 | `--scenario zone-loss --zone-round-trip 70ms --zone-loss 0.1`, seed 11 | 1 of 11 losses had changes of 1.13 s, and the others 0.81 to 0.92 s. Cuts took at most 0.42 s. The leader was known after 400 ms, and expired the lost controller 93 ms later |
 
 ## Sending only what has changed

@@ -131,7 +131,8 @@ A charger that waits 1 to 5 s to replace its connection has one path, and probed
 | The owner sends through a third gateway | Not possible. The charger's NAT has no mapping for it |
 | **Probe the only path every 300 ms, from 1 s after the loss and for at most 15 s** | Chosen. Cuts took at most 0.49 s, in one run each with two and three gateways and 180 chargers |
 
-By calculation that adds about 7 probes to the handshake of each charger of a failed gateway. A storm at full size was not measured.
+By calculation that adds about 7 probes to the handshake of each charger of a failed gateway. In three alternating runs of `storm --scale 0.15` on 4 shared cores, the recovery took 499, 555 and 676 ms before, and 756, 506 and 771 ms after.
+The probes start later than that. A storm at full size was not measured. On a saturated host, starved gateways needed 7.9 s before and 9.0 s after, in one run each.
 
 Two gateways that go silent together leave the owner no way to the charger, so only the charger can notice. To do so within a second, each must exchange a frame about three times a second at all times:
 200,000 frames/s for 60,000 chargers, and over 10 MB a day for each instead of 1.85. That stays a known fault. So does the time in which the chargers of two gateways look for the one that has returned.
