@@ -227,17 +227,39 @@ func TestSiteRenewsAShortOCPPLeaseAtTheStartOfAnOutage(t *testing.T) {
 			heardAt = s.observation.heardAt
 			w.runUntil(w.now + time.Millisecond)
 		}
-		previous := s.charger.GetState()
-		w.blockUplink(0, w.now+time.Hour)
-		for end := w.now + 12*time.Second; w.now < end && w.oracle.violation == nil; w.runUntil(w.now + 100*time.Millisecond) {
-			state := s.charger.GetState()
-			if state.Sequence == previous.Sequence && state.LimitAmps < previous.LimitAmps {
-				w.oracle.reportViolation(PropertyNoStop, "the lease of %v ends before its site renews it", s)
-			}
-			previous = state
-		}
+		w.checkLeaseAtStartOfOutage(s)
 	}
 	checkSchedules(t, *scheduleCount, Options{HasSites: true, HasOfflineLimits: true, Features: Features{HasOCPP: true}, runSequence: run})
+}
+
+func TestSiteRenewsAShortOCPPLeaseBesideChargingVehicles(t *testing.T) {
+	run := func(w *world) {
+		s := w.stations[0]
+		if s.getConfig().Ocpp.Trust != string(topology.TrustLeased) || s.getConfig().Ocpp.LeaseSeconds != 30 {
+			return
+		}
+		w.plugAllVehicles()
+		for _, d := range w.devices {
+			d.setApplyDelay(0)
+		}
+		w.settleSite()
+		w.runUntil(w.now + w.drawDuration(0, 10*time.Second))
+		w.checkLeaseAtStartOfOutage(s)
+	}
+	checkSchedules(t, (*scheduleCount+4)/5, Options{HasSites: true, HasOfflineLimits: true, Features: Features{HasOCPP: true}, runSequence: run})
+}
+
+// checkLeaseAtStartOfOutage blocks the uplink, and requires that the limit of s falls only by a new grant.
+func (w *world) checkLeaseAtStartOfOutage(s *station) {
+	previous := s.charger.GetState()
+	w.blockUplink(0, w.now+time.Hour)
+	for end := w.now + 12*time.Second; w.now < end && w.oracle.violation == nil; w.runUntil(w.now + 100*time.Millisecond) {
+		state := s.charger.GetState()
+		if state.Sequence == previous.Sequence && state.LimitAmps < previous.LimitAmps {
+			w.oracle.reportViolation(PropertyNoStop, "the lease of %v ends before its site renews it", s)
+		}
+		previous = state
+	}
 }
 
 // A renewal in an outage must fit the offline limit, so it waits for the cuts of the neighbours.

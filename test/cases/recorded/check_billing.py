@@ -10,6 +10,8 @@ from fleet import RESUME_ID_TAG, is_ocpp
 BILLING_ACTIONS = ("StartTransaction", "MeterValues", "StopTransaction", "TransactionEvent")
 # A gateway that is silent for this long loses its queues.
 OUTBOX_SILENCE_SECONDS = 5
+# An OCPP charger leaves a silent gateway within this time.
+RECONNECT_SECONDS = 35
 PROBE_SECONDS, PROBE_FAULT = 60, "known fault: a later message tests a CSMS that has failed for a minute"
 
 
@@ -64,10 +66,11 @@ def check_duplicates(history, report, charger_id, message, last_calls, marked_id
         has_connection_ended = is_marked and last_calls[first["connection"]] is first
         is_restored = history.restore and first["time"] < history.restore["active"][1] < repeat["time"]
         is_unrecorded = repeat["message"][1].startswith(marked_ids) and history.list_faults(first["time"], first["time"] + OUTBOX_SILENCE_SECONDS, "single", "several", "majority", "site")
-        # A gateway that reaches neither the CSMS nor the outbox answers the charger with an error.
+        faults = history.list_faults(first["time"], repeat["time"], "single", "several", "majority", "site", depot_id=history.chargers[charger_id][0]["id"])
+        # A gateway that reaches neither the CSMS nor the outbox answers the charger with an error. It reports the copy later, unless it loses the charger.
         is_unlisted = (first["is_reply_lost"] and first["message"][1] == repeat["message"][1]
                        and any(first["time"] < reply["time"] < repeat["time"] and reply["message"][0] == 4 for reply in history.select_events("ocpp_received", charger_id))
-                       and history.list_faults(first["time"], repeat["time"], "single", "several", "majority", "site", depot_id=history.chargers[charger_id][0]["id"]))
+                       and any(first["time"] < connect["time"] < fault["end"] + RECONNECT_SECONDS for fault in faults for connect in history.select_events("ocpp_connect", charger_id)))
         report.require("billing: twice only after a lost reply", False, repeat["time"],
                        f"{charger_id}: {first['message']} arrived on connection {first['connection']} at {first['time']:.3f} s, and again on {repeat['connection']}",
                        "accepted cost: the charger's reply was lost" if is_repeated_by_charger else "accepted cost: the CSMS's reply was lost" if has_connection_ended else

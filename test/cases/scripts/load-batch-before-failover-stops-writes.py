@@ -1,17 +1,19 @@
 """The third store is behind 4 Mbit/s. An operator saves one large batch, and the leader is killed a second later.
 
 A safety write must succeed within 1 s of that one failure (P7), and no lease may expire. --control leaves the batch out.
-The batch may get 504, since that link needs over 5 s for it.
+That link needs over 5 s for the batch, so the case waits only BATCH_SECONDS for its response.
 Further arguments: the number of rules, "lossy" for 70 ms and 1% loss instead, and "degraded" for a link that was fast when the stores connected.
 """
 
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 from limits_network import IS_CONTROL, SetupError, log_message, make_depot, make_schedule_batch, run_case
 
 DEPOTS = [make_depot(f"d{index}", 300) for index in range(3)]
 RULE_COUNT = next((int(argument) for argument in sys.argv[1:] if argument.isdigit()), 100_000)
+BATCH_SECONDS = 1.5
 IS_DEGRADED = "degraded" in sys.argv
 LINK = {"round_trip_ms": 70, "loss_percent": 1} if "lossy" in sys.argv else {"round_trip_ms": 20, "kbit_per_second": 4000, "queue_ms": 30}
 
@@ -30,8 +32,10 @@ def check_failover(cluster):
         limit_third_zone(cluster)
     body = make_schedule_batch(DEPOTS[0], RULE_COUNT)
     time.sleep(8)
-    if not IS_CONTROL and (response := cluster.call_api("POST", "/v1/rules:batch", body, "operator"))[0] not in (200, 504):
-        raise SetupError(f"the batch got {response}")
+    if not IS_CONTROL:
+        batch = ThreadPoolExecutor(1).submit(cluster.call_api, "POST", "/v1/rules:batch", body, "operator")
+        if wait([batch], BATCH_SECONDS).done and batch.result()[0] != 200:
+            raise SetupError(f"the batch got {batch.result()}")
     time.sleep(1)
     if cluster.get_leader() is not leader:
         raise SetupError("the leader has changed")
