@@ -4,6 +4,47 @@ A `Check-change:` trailer marks a commit that changes what a test or checker acc
 release cd1c64c, and of those without a trailer that edit a checker or replace lines of a test. Each review was by a model that wrote none of them.
 It judged by the diff whether a limit, wait, workload, seed, expected value or exemption is looser, whether the old check was wrong, and whether the new one is as strict.
 
+## The commits after 6f3fe611 up to 3a210959
+
+This is an independent review, run by a model. It read every replaced or deleted line of a test, checker, seed list or scenario, and the changes of the known faults, promises and limits.
+It compared each new script with the tester's original, and ran three originals, and the old test of a short OCPP lease, on the new code.
+It ran no sweep, catalog of mutations, end-to-end test or race detector, and read only some of the added tests. The scripts that equal their originals were not run.
+Nobody has reviewed its own commits, "Restore two workloads, and narrow an exemption whose fault was fixed" and "List the lost sessions of an unregistered tag as a known fault".
+
+### Looser than their reasons
+
+| Commit | What it changes | Verdict |
+|---|---|---|
+| 50ece928 | The case of a replugged van registers its tag. No trailer. | **The fault remains in part.** The original reads `unknown` with 0 Wh, and the manual had narrowed its rule to registered vehicles. The reason, a shared tag, is real. The rest now has an expected failure and a row in the known faults. |
+| 90d498aa | The case of a batch before a failover accepts 504 for that batch. | The 504 is a documented cost of the fix. But waiting for it **moved the leader's death** from within the burst to 5.5 s after its start. The case now waits 1.5 s for the response. Its cut takes 0.13 s, or 0.56 s with `degraded`, and 6.1 s before the fix. |
+| 776b3b34 | The expected failure of a short OCPP lease becomes a test with another setup and assertion. | The old test still fails 3 of 200 schedules. Two are increases in transit, so its assertion was wrong. Seed 98 is the listed fault of a slow neighbour. The new test fails without the fix, at seed 317. But it **dropped a workload**, the charging neighbours and the shorter settle times. That runs again with prompt neighbours, and passed 1,500 schedules. |
+| 473e4480, 0a2d2dda | The first removes the row of an unmarked copy of a billing message. The second exempts that fault in the recorded check. | **The exemption outlived the fix**, so it would have hidden a regression. It now requires a reconnect of the charger. That part of the fault remains, and has a row again, without a directed test. |
+| 90d498aa | The row of a second gateway's failure is removed. | The new test is stricter. But **the fault remains for firmware without frequent probes**, such as that of the recorded check, which still exempts it. It has a row again. |
+
+### Accepted
+
+| Commit | What it changes | Verdict |
+|---|---|---|
+| 57c9e9a2 | Three rows of stops in an unconfirmed restore move to the manual, and their expected failures become tests that require the stop. | No behaviour has changed. The stops follow from the accepted cost that nothing rises before the confirmation. The safety checks are the same. The stop in a held depot keeps a row. |
+| 0fef8583 | The promise of the offline limit refers to that page's limits, and to an OCPP charger's trust. | The page already had these conditions. Other sentences of that commit also state existing behaviour, such as the pacing before a 503. |
+| 4a84171f | P1 assumes of site nodes only that their clocks are within 1%. | A physical assumption, in place of wider ones. |
+| 20d1a3c4, 36e7b55b | The exemption at a step back applies to one reading, with a bound from the oracle. For an owner that was frozen, it counts all earlier grants. | Narrower than before, and independent of the ledger. It does not limit those grants to the time of the freeze. |
+| 1af016f1 | The quirk schedules with lease overloads check all properties, but not that a vehicle charges at the end. | Stricter, since that check was off too. |
+| 00ed759a | Scenarios lose needless cuts. One arrival starts after 1.04 s instead of 20 ms, and another waits instead of starting and stopping. | Both wait for a slow charger's cut, which is an accepted cost. A new scenario keeps the case of the ceiling's slack. Two expected failures keep the remaining parts. |
+| 1f5f51a4 | Two cases have a round trip of 1.4 s instead of 0.93 and 1.2 s. No trailer. | Harder workloads. The original with 0.93 s passes too. Before the fix, that case now fails in its setup, so it no longer isolates its bug. |
+| 25b82b43 | Four expected failures become tests. That of a restored offline start now sets the flags of a restore. No trailer. | The old setup had no restore. The others keep their values, with more inputs. Rotated phases need the station to report its rotations, as the old test did. |
+| 4faaa701, a357b46d | A scheduled cap may be overtaken only if its start is sent ahead. The state's harness accepts edits that keep their rules, and unknown deletions in a complete update. | The lease's bound is now required, with two mutations more for daily and wide caps. The harness follows the protocol. |
+| 0a2d2dda | The recorded check counts a slow neighbour at its exposure, leaves out the rules that fill an uplink, and expects no history for a daily cap. | These apply only to the new load. The 63 planted errors are caught. |
+| 5dce4ebb, 2be57be5 | A moved charger must have been listed by its site. Late events are inside a `gap`, and a corrected clock gives one. | The values are exact. The recorded check's exemption for a depot's `gap` is unchanged, and still requires no change of the owner. |
+| 8b7b07a3, 00ed759a, 3a210959 | Six new seeds are checked only for safety. | They are new finds, and none had to pass before. Their assignment to listed faults was not traced again. |
+
+These are sound:
+
+- **Stricter, or restore a check:** 50d3f6e7, fa97ccd2, 29ea6c45, 91824af9, 30aeb624 and 5ad754ff.
+- **Correct an expected value that was the bug:** a8068afc, in both checkers.
+- **Adapt a fixture or a mutation:** 65ff8a2b, f7819af6, 31cfaf47 and b7a41164.
+- **Change only the journal:** 6fc11bff.
+
 ## The commits after 518ea461 up to 6f3fe611, and three earlier ones
 
 This is an independent review, run by a model. It read the changes of checks in the eight commits with a trailer, in 62733ad3, 876932fe and 83837695, and in those that `list-check-changes` lists.
