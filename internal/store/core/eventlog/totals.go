@@ -61,9 +61,7 @@ func ApplyTotalStates(store kv.Writer, formatVersion uint32, retention Retention
 		if isActive[string(key)] = true; event.State == "" || event.Instance < stored.Instance {
 			continue
 		}
-		event = event.CloneVT()
-		event.UnixMicros = unixMicros
-		if err := a.updateSubject(event); err != nil {
+		if err := a.updateTotal(key, stored, event.CloneVT()); err != nil {
 			return err
 		}
 	}
@@ -81,4 +79,20 @@ func ApplyTotalStates(store kv.Writer, formatVersion uint32, retention Retention
 		return err
 	}
 	return a.saveLogs(&retention)
+}
+
+// updateTotal logs a change once for each of the total's depots, as for any other cap of several depots. It modifies event.
+func (a *application) updateTotal(key []byte, stored, event *wire.DepotEvent) error {
+	depots := event.CoveredDepots
+	event.CoveredDepots, event.UnixMicros = nil, a.report.UnixMicros
+	for _, change := range a.listChanges(stored, event) {
+		for _, depot := range depots {
+			a.report.DepotId, a.report.Labels = depot.Id, depot.Labels
+			if err := a.appendEvent(change.CloneVT()); err != nil {
+				return err
+			}
+		}
+	}
+	_, err := kv.WriteMessage(a.store, key, event)
+	return err
 }

@@ -25,6 +25,7 @@ func TestEachVersionOfATotalIsEnforcedOnce(t *testing.T) {
 		page, err := eventlog.ReadPage(records, &wire.EventQuery{AfterNumber: &readNumber, DepotId: "south"})
 		require.NoError(t, err)
 		for _, event := range page.Events {
+			require.Equal(t, "south", event.DepotId)
 			states = append(states, event.State)
 		}
 		readNumber = page.LastNumber
