@@ -4,11 +4,13 @@ A `Check-change:` trailer marks a commit that changes what a test or checker acc
 release cd1c64c, and of those without a trailer that edit a checker or replace lines of a test. Each review was by a model that wrote none of them.
 It judged by the diff whether a limit, wait, workload, seed, expected value or exemption is looser, whether the old check was wrong, and whether the new one is as strict.
 
-## The commits after 6f3fe611 up to 3a210959
+## The commits after 6f3fe611 up to 757f0eda
 
 This is an independent review, run by a model. It read every replaced or deleted line of a test, checker, seed list or scenario, and the changes of the known faults, promises and limits.
 It compared each new script with the tester's original, and ran three originals, and the old test of a short OCPP lease, on the new code.
 It ran no sweep, catalog of mutations, end-to-end test or race detector, and read only some of the added tests. The scripts that equal their originals were not run.
+The recorded check passed with seed 9104 at 3862a24c, without `--latency`, and did not need the narrowed exemption.
+A first run of that seed is void, because the machine's disk filled and the record lost lines. It had ten grants without their `Status`, and two `incomplete` sessions that ended seconds before that; those two were not traced.
 Nobody has reviewed its own commits, "Restore two workloads, and narrow an exemption whose fault was fixed" and "List the lost sessions of an unregistered tag as a known fault".
 
 ### Looser than their reasons
@@ -40,7 +42,7 @@ Nobody has reviewed its own commits, "Restore two workloads, and narrow an exemp
 
 These are sound:
 
-- **Stricter, or restore a check:** 50d3f6e7, fa97ccd2, 29ea6c45, 91824af9, 30aeb624 and 5ad754ff.
+- **Stricter, or restore a check:** 50d3f6e7, fa97ccd2, 29ea6c45, 91824af9, 30aeb624, 5ad754ff and 6fa58ab1.
 - **Correct an expected value that was the bug:** a8068afc, in both checkers.
 - **Adapt a fixture or a mutation:** 65ff8a2b, f7819af6, 31cfaf47 and b7a41164.
 - **Change only the journal:** 6fc11bff.
