@@ -302,7 +302,8 @@ func (n *native) keepsInheritedGrant(now unit.Instant, limitAmps unit.Amps) bool
 	a := n.Authority
 	heldAmps := min(n.Reported.LimitAmps, a.GetAccount().GetStandingLimit())
 	if a.GetWorstCaseShare() >= min(limitAmps, heldAmps) {
-		return false
+		// Without a lease to extend, the first grant to a silent charger would be its fallback (P8).
+		return limitAmps >= heldAmps && a.AwaitsShare() && !n.mayExtendLease(now, limitAmps)
 	}
 	isCut := limitAmps < heldAmps
 	if !a.AwaitsShare() {
