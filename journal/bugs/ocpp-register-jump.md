@@ -10,7 +10,7 @@
   A rise of over three times the station's power then moves the start instead of counting. The session becomes `incomplete`, since the energy of that one interval is unknown. A register that returns moves the start back.
 - **Not taken:** Bounding each rise by the station's power, which would discard the true energy of a charger whose topology has too few phases.
 - **Tests:** `TestJumpOfARegisterIsNoEnergyAndLeavesTheSessionIncomplete`, `TestEnergyFromTheQueueOfAChargerWithoutAClockIsNoJump`.
-- **What remains:** A jump between readings that may have been queued still counts, as does one of a register that counts from the start of the transaction.
+- **What remains:** A jump between readings that may have been queued still counts, as does one of a register that counts from the start of the transaction, and one at the end that [fits the whole transaction](ocpp-samples-without-unit-lose-final-energy.md).
 
 ## A restore
 

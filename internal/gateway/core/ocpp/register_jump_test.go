@@ -79,3 +79,34 @@ func TestEnergyFromTheQueueOfAChargerWithoutAClockIsNoJump(t *testing.T) {
 	require.EqualValues(t, registersWh[200]-lifetimeWh, sessions[0].Amount.GetEnergyWh())
 	require.False(t, sessions[0].LacksFinalReading)
 }
+
+// The samples count kilowatt-hours from the start of the transaction without their unit, and the start and the end are in watt-hours.
+func TestFinalReadingThatFitsTheTransactionIsNoJump(t *testing.T) {
+	const sampleCount, expectedWh = 120, 36_000
+	for _, startWh := range []int{0, lifetimeWh} {
+		for _, isLastSampleExact := range []bool{false, true} {
+			for _, reconnectIndex := range []int{-1, sampleCount - 10} {
+				registersWh := []int{startWh}
+				for index := 1; index <= sampleCount; index++ {
+					registersWh = append(registersWh, index*expectedWh/sampleCount/1000)
+				}
+				if isLastSampleExact {
+					registersWh[sampleCount] = startWh + expectedWh
+				}
+				r := newRecordingRun(t, codec.Version16, 1)
+				r.skipTime(3 * time.Minute)
+				r.sendTransaction(time.Minute, append(registersWh, startWh+expectedWh), func(index int) {
+					if index == reconnectIndex {
+						r.reconnect()
+					}
+				})
+				sessions, depotWh := r.readRecords()
+				name := fmt.Sprintf("startWh %d, isLastSampleExact %t, reconnectIndex %d", startWh, isLastSampleExact, reconnectIndex)
+				require.Len(t, sessions, 1, name)
+				require.EqualValues(t, expectedWh, sessions[0].Amount.GetEnergyWh(), name)
+				require.EqualValues(t, expectedWh, depotWh, name)
+				require.False(t, sessions[0].LacksFinalReading, name)
+			}
+		}
+	}
+}

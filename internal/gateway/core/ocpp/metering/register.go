@@ -22,7 +22,8 @@ const (
 //
 // A rise that the station cannot have delivered in its time counts only once the next reading confirms it. A wrong
 // sample is never confirmed. Timestamps that are too close are, as from a queue of a charger without a clock.
-// Between two live readings the time is known, so a far higher rise is a jump of the register, which never counts.
+// Between two live readings the time is known, so a far higher rise is a jump of the register, which does not count
+// unless it ends the transaction with an energy that the station can have delivered since the start.
 type Register struct {
 	// startWh is the register at the start of the transaction if hasStart is set, and otherwise its first value.
 	startWh, energyWh float64
@@ -67,13 +68,16 @@ func (r *Register) Record(reading Reading, takenAt time.Time, maxWatts uint32) {
 	} else if !r.hasStart && !r.isStartConfirmed {
 		r.verifyFirstValue()
 	}
+	// Samples can rise too slowly, as kilowatt-hours without their unit do, so the final reading is compared with the start.
+	isPlausibleEnd := reading.IsFinal && r.registerWh-r.startWh <= getDeliverableWh(r.startedAt, takenAt, maxWatts)+registerErrorWh
+	r.isJumpUnconfirmed = r.isJumpUnconfirmed && !isPlausibleEnd
 	r.verifyJump()
 	maxRiseWh := r.GetMaxRiseWh(takenAt, maxWatts)
 	if !r.selectOrigin(maxRiseWh) {
 		return
 	}
 	energyWh, unconfirmedWh := r.registerWh-r.getOriginWh(), r.unconfirmedWh
-	isJump := r.isRiseLive && reading.IsLive && !r.isRelative &&
+	isJump := r.isRiseLive && reading.IsLive && !r.isRelative && !isPlausibleEnd &&
 		energyWh > r.energyWh+jumpFactor*getDeliverableWh(r.risenAt, takenAt.Add(maxLinkDelay), maxWatts)+registerErrorWh
 	switch r.unconfirmedWh, r.isJumpUnconfirmed = 0, false; {
 	case energyWh <= r.energyWh:
