@@ -96,3 +96,19 @@ func TestClosureUnderADeepTotalKeepsTheVehiclesThatHadRoom(t *testing.T) {
 	assert.Zero(t, *south.MaxAmps)
 	assert.EqualValues(t, 18, south.KeptAmps)
 }
+
+func TestEditThatRaisesTheLoadOfATotalEndsTheExcuseOfAClosure(t *testing.T) {
+	for name, edit := range map[string]func(depot *wire.Depot){
+		"a higher base load": func(depot *wire.Depot) { depot.Circuits[0].MaxBaseLoadAmps = 5 },
+		"a new depot": func(depot *wire.Depot) {
+			depot.Id, depot.Chargers[0].Id = "west", "w1"
+		},
+	} {
+		h := newClosedSiteHarness(t)
+		require.NotNil(t, h.readTotal().Budgets[0].ClosedSiteAmps, name)
+		south := newDepot("south", "s1")
+		edit(south)
+		h.requireSaved(allowLoosening(newTopologyWrite(nil, south)))
+		assert.Nil(t, h.readTotal().Budgets[0].ClosedSiteAmps, name)
+	}
+}

@@ -33,6 +33,13 @@ func (v *Divider) NoteClosure(d *fleet.Depot) {
 	}
 }
 
+// forgetClosures follows an edit that may raise the load under a total, after which nothing shows that the total still holds.
+func forgetClosures(budgets []*wire.Budget) {
+	for _, budget := range budgets {
+		budget.ClosedSiteAmps = nil
+	}
+}
+
 // updateClosedSiteAmps precedes the use of an active budget in a division, and returns the part of the claim's need that no charger draws.
 func (d *depotEstimate) updateClosedSiteAmps(claim *division.Claim, budget *wire.Budget) (excusedAmps int32) {
 	if budget.ClosedSiteAmps == nil {

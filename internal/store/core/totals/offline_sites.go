@@ -62,9 +62,7 @@ func (v *Divider) ForgetEditedReports(d *fleet.Depot, addedAmps int32) {
 		if report != nil {
 			report.AddedAmps = min(report.AddedAmps+addedAmps, topology.MaxCircuitAmps)
 		}
-		if budget.ClosedSiteAmps != nil {
-			budget.ClosedSiteAmps = new(min(*budget.ClosedSiteAmps+addedAmps, topology.MaxCircuitAmps))
-		}
+		forgetClosures(total.Budgets)
 		budget.ReportedVersion, budget.OutdatedReport = 0, report
 	}
 }

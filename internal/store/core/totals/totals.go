@@ -174,6 +174,9 @@ func (v *Divider) buildTotal(rule *wire.Rule, previous *Total, depots []*fleet.D
 		}
 		built.Budgets = append(built.Budgets, budget)
 	}
+	if previous != nil && slices.ContainsFunc(depots, func(depot *fleet.Depot) bool { return previous.FindBudget(depot.ID) == nil }) {
+		forgetClosures(built.Budgets)
+	}
 	if !v.Fleet.IsReplaying(migrate.SecondDivision) && v.setDuplicateAmps(built, depots) {
 		return built
 	}
