@@ -161,4 +161,8 @@ then; [docs/](../docs) describes it as it is.
 - [Refusing writes that wait in their clients](write-limiter.md)
 - [OCPP on six cores, with a CSMS, and the cost of a frame](ocpp-cpu.md)
 - [Mutations that random schedules catch slowly](slow-mutations.md)
+- [Outcomes of the suspicions about v0.5.0](leads-v0.5.0.md)
+- [Needless stops that stay](needless-stops.md)
+- [Fewer vehicles short on overloaded nights](overloaded-nights.md)
+- [Upgrading a running v0.5.0 cluster, one node at a time](rolling-upgrade-check.md)
 - [The bug entries, by area](bugs/README.md)

@@ -16,3 +16,22 @@ The fixes add work to the main path: meters record draws in each scan, the recor
 | `vcpu_wait_s` | 3.8, 4.9, 2.8 | 3.6, 13.5, 0.8 |
 
 The times do not differ beyond their spread. The comparison includes the work on density that followed b90c7a6e, which may hide a cost of the same size. This workload has no meters, sites, totals or CSMS, so it says nothing about the costs in their entries.
+
+## The fixes of older faults, and of the faster design
+
+3910687e and 757f0eda ran alternately in the same way, three times each. Every run verified.
+
+| 60,000 chargers, 5,000 changes/s | 3910687e | 757f0eda |
+|---|---|---|
+| Native, 20 s: change, p99 in ms | 11.7, 11.7, 10.3 | 11.2, 10.2, 10.1 |
+| Safety cut, p99 in ms | 8.0, 8.5, 6.8 | 7.0, 6.0, 6.4 |
+| Cores | 6.0, 6.3, 5.6 | 5.8, 5.4, 5.5 |
+| KiB for each charger | 43.5, 44.1, 43.9 | 47.0, 46.8, 47.3 |
+| OCPP 1.6, 15 s: change, p99 in ms | 15.4, 13.6, 12.8 | 13.9, 12.3, 12.1 |
+| Cores | 8.4, 8.4, 7.5 | 7.9, 7.1, 7.2 |
+| KiB for each charger | 96.4, 98.2, 91.5 | 93.7, 93.6, 93.0 |
+| `storm`, 20 s: recovery in ms | 723, 712, 573 | 596, 617, 613 |
+| `vcpu_wait_s` of the three workloads | 75.9, 17.4, 3.8 | 6.3, 2.0, 2.4 |
+
+The host was busier in the earlier commit's runs, so the lower times are no gain. Memory grew by 3 KiB for each native charger, which was not traced to a fix.
+With OCPP both commits used half as much again as the manual's 60 KiB. These runs were shorter, and that difference was not traced either.

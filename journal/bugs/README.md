@@ -23,7 +23,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 | [Dashboard](#dashboard) | 9 |
 | [Tests and open faults](#tests-and-open-faults) | 6 |
 | [After v0.4.0](#after-v040) | 3 |
-| [After v0.5.0](#after-v050) | 232 |
+| [After v0.5.0](#after-v050) | 315 |
 
 ## OCPP: billing and the CSMS
 
@@ -477,9 +477,11 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [A sign-on could undo a revocation](api-sign-on-outlasts-revocation.md)
 - [A dead connection to the identity provider could fail every sign-on](api-sign-on-reuses-dead-connection.md)
 - [A status token read readiness](api-status-token-reads-readiness.md)
+- [A vehicle that arrived seconds before a scheduled cap started, and then stopped at its start](arrival-starts-just-before-its-stop.md)
 - [The energy report counted a reading's rounded amperes](base-load-watts-from-rounded-amperes.md)
 - [A CSMS that repeats its error for a known message id never got the message](billing-cached-error-blocks-outbox.md)
 - [A billing message reached the CSMS twice under different ids](billing-copy-changes-message-id.md)
+- [The outbox knew nothing of copies that were relayed directly](billing-direct-copies.md)
 - [Billing facts existed only in the memory of one connection](billing-in-connection-memory.md)
 - [The bridge never read a slow Modbus meter, and warned of every refusal](bridge-slow-meter-and-repeated-warnings.md)
 - [`BulkWriter` sent a write again after its call had ended](bulk-writer-repeats-ended-call.md)
@@ -503,42 +505,76 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [A limited readiness list omitted `unknown` vehicles](clients-readiness-limit-drops-unknown.md)
 - [A takeover announced a charging vehicle as not plugged in](clients-takeover-repeats-at-risk-event.md)
 - [A closed site's unreachable chargers filled a total for ever](closed-site-fills-total.md)
+- [A site's restart stopped the vehicles of other depots](closure-stops-other-depots.md)
+- [A cap cut a charger below its target while its acknowledgement of an increase was in transit](cut-below-target-during-acknowledgement.md)
+- [A daily rule for the fleet or a label ended by an outdated UTC offset](daily-rule-ends-by-outdated-offset.md)
 - [The dashboard showed old states as live, and three untrue texts](dashboard-shows-old-state-as-live.md)
 - [A default profile of 0 A outlasted a setup that a restore had lost](default-profile-outlasts-lost-setup.md)
+- [A plan gave one vehicle its whole fallback while another with a fallback was paused](deferred-vehicle-takes-a-minimum.md)
 - [A delayed sample from before a cut made an OCPP charger count as overdrawing](delayed-ocpp-sample-passes-for-overdraw.md)
 - [The example configuration of Prometheus had three of six gateways](deploy-prometheus-omits-gateways.md)
 - [A depot's rename let a meter's fields rise without a confirmation](depot-rename-skips-meter-confirmation.md)
 - [An early remote stop reached the charger under the CSMS's transaction id](early-call-keeps-csms-id.md)
+- [The end of a presumed sum stopped a vehicle beside a slow charger](end-of-presumed-sum-stops-vehicle.md)
+- [A paused owner dated a session late](energy-paused-owner-misdates-session.md)
+- [`rule.enforced` could follow the deletion or replacement of its rule](enforcement-event-follows-its-rules-change.md)
 - [Equal notifications of one second reached the CSMS as one](equal-notifications-merged.md)
+- [After the store's clock had been ahead, the event stream left an active cap deleted](events-clock-correction-leaves-active-rule-deleted.md)
 - [A gap repeated the previous event's cursor](events-gap-repeats-cursor.md)
 - [An operator could displace the events of safety rules](events-of-one-tier-displace-another.md)
 - [The repeat of an evicted write was applied twice if the client's clock was ahead](evicted-key-with-fast-clock.md)
 - [A later end of a total granted a site's current twice](extended-total-raises-budget.md)
 - [In a long outage, failed samples made the gateway disconnect a charger in a loop](failed-notifications-lock-out-charger.md)
+- [A stop under a deep cap read `ready`, and a charger without power read `on_track`](false-ends-of-charging.md)
 - [A faulty WebSocket handshake rejected an offline charger's billing messages](faulty-upgrade-rejects-billing.md)
 - [`cluster finalize` succeeded right after a store was killed](finalize-after-a-kill.md)
+- [The first grant after a restore dropped the worst-case share](first-grant-after-restore-drops-share.md)
 - [A charged and parked van read `short` after an edit or a takeover](fleet-charged-van-reads-overdue.md)
 - [A van that moved to another charger needed its whole energy again](fleet-charger-swap-forgets-energy.md)
 - [A van at a cut-off charger read `on_track` at 0 A](fleet-cut-off-ocpp-reads-on-track.md)
+- [A deferred van read `stopped` if its firmware reported the pause as `SuspendedEV`](fleet-deferred-van-reads-stopped.md)
+- [An expected van was planned on a charger that a cap had stopped](fleet-expected-van-gets-stopped-charger.md)
 - [Six vans on two chargers were all `on_track`](fleet-expected-vehicles-share-charger.md)
 - [A brief false 100% kept an urgent van at 0 A and `ready`](fleet-false-full-sample-outlasts-correction.md)
 - [An expected van read `on_track` at a faulted charger](fleet-faulted-charger-reads-on-track.md)
+- [A late sample made a van `ready` that had stopped at a deep cut](fleet-late-sample-makes-stopped-van-ready.md)
 - [An objective made a van with enough time read `short`](fleet-objective-invents-shortfall.md)
 - [A van that was never plugged in read `ready`](fleet-other-session-reads-ready.md)
 - [The plan overrated chargers that are limited in watts](fleet-plan-overrates-watt-chargers.md)
+- [An unchanged roster gave the second shift the energy of the first](fleet-reapplied-roster-credits-next-shift.md)
+- [Under the default departure, a replugged van lost its energy](fleet-replug-under-default-forgets-energy.md)
+- [A session that ended before the arrival made a van `ready`](fleet-session-before-arrival-reads-ready.md)
+- [Under the default, a van read `ready` with the energy of another that had the same tag](fleet-shared-tag-under-default-reads-ready.md)
+- [A van that was measured at 16 A was forecast at 17 A](fleet-slow-van-forecast-rounds-up.md)
+- [A power from before a raise made a van `short`](fleet-stale-power-invents-shortfall.md)
+- [Two vans at one station read `on_track` at half of the power that they needed](fleet-station-forecast-ignores-samples.md)
+- [One early stop made another van `on_track`](fleet-stopped-van-hides-neighbours-shortfall.md)
+- [A van that its charger suspended read `on_track`](fleet-suspended-charger-reads-on-track.md)
 - [After a takeover, `cost` planned a single-phase van on three phases](fleet-takeover-forgets-single-phase.md)
+- [After a takeover, a van at a cut-off charger read `on_track`](fleet-takeover-makes-cut-off-van-on-track.md)
 - [A takeover gave a finished session to another vehicle](fleet-takeover-rewrites-session-vehicle.md)
 - [A van that was unplugged just above its target read `short`](fleet-target-reached-reads-short.md)
+- [A van read `on_track` behind a vehicle of unknown need](fleet-unlisted-vehicle-breaks-on-track.md)
 - [`unpriced_wh` was empty for energy without any price](fleet-unpriced-energy-omitted.md)
+- [At an `uncontrolled` charger, a cap that was about to end counted for the whole night](fleet-untrusted-charger-keeps-ended-cap.md)
+- [A departure beyond 48 hours ignored the caps](fleet-weekend-departure-ignores-caps.md)
 - [An abandoned connection reopened a session](gateway-abandoned-connection-reopens-session.md)
+- [After an outage of the CSMS, an `Authorize` waited for its charger's backoff](gateway-authorize-waits-for-redial-backoff.md)
 - [A gateway that reached no store kept a deleted password](gateway-cut-off-gateway-keeps-deleted-password.md)
 - [A hung password file stopped a whole gateway](gateway-hung-password-file-stalls-cuts.md)
+- [A charger's own large stops delay its safety cuts](gateway-large-queued-stops-delay-cut.md)
 - [A removed charger's session stayed running](gateway-removed-charger-session-stays-running.md)
 - [Chargers trust a revoked gateway key until they can learn of it](gateway-revoked-key-stays-trusted.md)
+- [A gateway's failure just after another's repair delayed cuts by seconds](gateway-second-failure-after-repair.md)
 - [A gateway without the stored passwords called a correct one wrong](gateway-unloaded-passwords-answer-401.md)
 - [At a grid meter, a taper lowered a base load that was above its maximum](grid-meter-taper-above-maximum.md)
+- [An idle charger reserved a fallback that it could not get](idle-charger-reserves-unusable-fallback.md)
 - [An idle site held all of a scheduled total](idle-offline-site-takes-scheduled-total.md)
+- [A late confirmation delayed the end of every rule in an outage](late-confirmation-delays-offline-ends.md)
+- [Late energy got the price of an earlier tariff, or the windows of a later time zone](late-energy-has-another-tariff-or-zone.md)
+- [A former owner's late events were replaced by a `gap`](late-events-become-a-gap.md)
 - [A sample from before an increase held a vehicle at 9 A instead of 32](late-sample-lowers-vehicle.md)
+- [A longer settle time missed the cuts that were made while its edit was on its way](late-settle-time-edit.md)
 - [Over HTTP/1.0, an aborted export passed for complete](leads-aborted-csv-passes-for-complete.md)
 - [A restore skipped a corrupt record database silently](leads-restore-skips-corrupt-records-silently.md)
 - [One flipped bit in a segment's header blocked the restore and the archiver](leads-segment-header-bit-blocks-restore.md)
@@ -546,6 +582,8 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [An OCPP session lost energy if its final register was not last in the list](leads-unordered-samples-lose-energy.md)
 - [A lease was renewed past the start of a scheduled cap that waited behind a large update](lease-renewed-past-waiting-scheduled-cap.md)
 - [A catch-up on a slow link never ended](limits-catch-up-congests-link-and-deposes-leader.md)
+- [An edit of a depot with very many rules delayed all cuts of its controller](limits-edit-of-many-rules-blocks-controller.md)
+- [An edit or a batch of scheduled caps ended a depot's readings on a slow link](limits-edit-on-slow-uplink-ends-readings.md)
 - [A follower fell behind unnoticed, so the leader's death stopped all writes](limits-lagging-follower-turns-leader-loss-into-outage.md)
 - [With slow disks, a batch delayed the safety writes of all depots](limits-link-gate-ignores-held-fragments.md)
 - [An operator's batch delayed the safety cuts of its depot](limits-operator-batch-delays-cut-of-its-depot.md)
@@ -553,6 +591,12 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [SIGTERM during a site's registration left its depot without an owner](limits-site-sigterm-during-registration.md)
 - [A site node that got SIGTERM could leave its depot without an owner](limits-site-sigterm-leaves-delegation-open.md)
 - [A follower without CPU delayed the election](limits-starved-follower-delays-failover.md)
+- [A listed share stopped a silent charger after a restore](listed-share-stops-silent-charger.md)
+- [One large batch bypassed the bound on a follower's lag](load-batch-before-failover-stops-writes.md)
+- [The log of a follower that was behind filled its link's queue](load-batch-delays-cuts-in-slow-zone.md)
+- [A cut from an earlier term waited for the controllers' grace period](load-cut-before-leader-change-waits-for-grace.md)
+- [One token's single writes crowded out the others of its tier](load-one-token-crowds-out-its-tier.md)
+- [Operators' batches got a utility's writes refused](load-operator-batches-refuse-utility.md)
 - [The start of very many rules delayed the safety cuts of their depot](load-start-in-one-depot.md)
 - [Lost packets between zones expired a healthy controller](lost-packets-expire-healthy-controller.md)
 - [A blocked driver charged on if the one remote stop was lost](lost-remote-stop-not-repeated.md)
@@ -562,7 +606,8 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [A billing call that could not be parsed was answered and dropped](malformed-billing-call-dropped.md)
 - [Merged labels hid parts of the history without a gap](merged-labels-hide-history.md)
 - [A new total gave out spare current that a slow charger still held](new-total-gives-held-spare-current.md)
-- [Four faults of billing and of OCPP limits that cannot be fixed](ocpp-billing-and-guard-limits.md)
+- [Faults of billing and of OCPP limits that cannot be fixed](ocpp-billing-and-guard-limits.md)
+- [A clock that jumped ahead stopped its vehicle until the next periodic reading](ocpp-clock-jump-ends-lease.md)
 - [Sessions were moved by an hour after a charger's clock had been corrected offline](ocpp-inherited-zone-misdates-session.md)
 - [An inlet's energy register replaced the outlet's](ocpp-inlet-register-replaces-outlet.md)
 - [A late `Transaction.Begin` doubled a part of the depot's energy](ocpp-late-begin-sample-doubles-energy.md)
@@ -572,16 +617,24 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [A stop with the id -1 or a local id was not recorded](ocpp-local-transaction-id-loses-stop.md)
 - [One low sample replaced the start of a session's register](ocpp-low-sample-replaces-start.md)
 - [A session whose stop was lost read `finished`](ocpp-missing-stop-reads-finished.md)
+- [An OCPP charger on a new connection was sent 0 A, although there was room](ocpp-new-connection-gets-zero.md)
 - [Two stays at an offline charger became one session](ocpp-offline-stays-merge-into-one-session.md)
 - [A sample that overtook the charger's queue doubled energy](ocpp-overtaking-sample-doubles-energy.md)
 - [A start in one element for each phase added two thirds of the lifetime register](ocpp-per-phase-begin-counts-lifetime.md)
 - [A stop with the id -1 ended another connector's session](ocpp-provisional-stop-ends-other-connector.md)
+- [A queued sample of a clock that was ahead passed for an overdraw](ocpp-queued-sample-of-fast-clock.md)
+- [A reconnect forgot why a transaction had ended, so its vehicle was not resumed](ocpp-reconnect-forgets-interruption.md)
 - [A stop went to the wrong connector if two transactions had one id](ocpp-refused-starts-share-id.md)
 - [Any register value of an OCPP charger counted, for whichever transaction was running](ocpp-register-counts-any-value.md)
+- [A jump of the register, or a restore, gave a session energy that it never had](ocpp-register-jump.md)
 - [A relative `Transaction.Begin` made a session count the meter's lifetime](ocpp-relative-begin-sample-counts-lifetime.md)
 - [After a restore, a finished session got the energy of later ones](ocpp-restore-adds-energy-to-finished-session.md)
+- [A right final reading passed for a jump of the register](ocpp-samples-without-unit-lose-final-energy.md)
 - [A second driver's authorization erased the first one's tag and start](ocpp-second-authorization-erases-first-start.md)
 - [The energy of two plugs with one meter counted twice](ocpp-shared-meter-doubles-energy.md)
+- [Short stays cost a conforming OCPP station its trust](ocpp-short-stays-end-trust.md)
+- [A slow charger whose limit kept changing renewed its lease too late](ocpp-slow-calls-delay-renewal.md)
+- [The first session after the end of summer time began an hour early](ocpp-summer-time-misdates-start.md)
 - [A connector without a vehicle showed power](ocpp-vacant-connector-shows-power.md)
 - [After an outage, the gateway started a transaction for an unauthorized vehicle](offline-departure-resumes-next-vehicle.md)
 - [An offline site filled a new total](offline-site-starves-new-total.md)
@@ -590,7 +643,9 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [One OpenADR failure kept other caps from being saved](openadr-one-failure-blocks-caps.md)
 - [OpenADR reports were missing, or reported 0 kWh as measured](openadr-reports-missing-or-wrong.md)
 - [The archive lacked the records of a stopped replica, and its lag read 0](operator-archive-omits-records-of-stopped-replica.md)
+- [An archiver on a slow link stopped after one large batch](operator-archiver-on-slow-link-never-catches-up.md)
 - [A charger whose id has a space could not be retired](operator-charger-id-with-space-cannot-be-retired.md)
+- [The documented order of the upgrade doubled the energy of running sessions](operator-documented-upgrade-order-doubles-energy.md)
 - [A provider's fast clock let an ID token outlast a revocation](operator-fast-provider-clock-undoes-revocation.md)
 - [An upgrade was finalized without a site node](operator-finalize-ignores-site-nodes.md)
 - [With the Helm chart, a CA rotation locked out native chargers](operator-helm-rotation-locks-out-chargers.md)
@@ -612,9 +667,11 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [An unreadable sector in a segment blocked the restore and the archiver](operator-segment-read-error-blocks-restore.md)
 - [A person whose groups had over 1,000 depots could not sign on](operator-sign-on-refuses-many-depots.md)
 - [The undo of a recovery dropped the bills that were answered since](operator-undone-recovery-drops-billing.md)
+- [An outage's `max_amps` left out what the site cannot lower](outage-understates-draw.md)
 - [In an overload, writes waited for seconds and none got 429](overload-queues-instead-of-refusing.md)
 - [A pause of a gateway withdrew its chargers' trust](paused-gateway-withdraws-trust.md)
 - [A charger that truthfully sampled 0 A lost its trust](paused-zero-samples-end-trust.md)
+- [A price sheet with the hours 1 to 24 was read an hour late](prices-listed-by-their-ends.md)
 - [`cost` paused a single-phase van until it was too late](public-cost-defers-single-phase-van.md)
 - [A van that slept through the end of its pause read `ready`](public-sleeping-van-reads-ready.md)
 - [A reported need of 60 Wh replaced a departure's 40 kWh](public-tiny-vehicle-need-replaces-roster.md)
@@ -623,7 +680,9 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [Raising an early cap dropped the other safety caps of its batch](raised-early-cap-drops-other-caps.md)
 - [A cap on another charger raised a shortfall, and a second shift was missing](readiness-without-a-script.md)
 - [A reconnect to another gateway duplicated a billing message](reconnect-duplicates-billing.md)
+- [Records read complete although a cut-off charger had not reported all sessions](record-cut-off-sessions-read-complete.md)
 - [An edit reopened a finished session](record-edit-reopens-finished-session.md)
+- [The record store's followers fell behind without bound](record-followers-lag-without-bound.md)
 - [A stopped vehicle paused its neighbours in an endless cycle](record-full-vehicle-cycles-under-plan.md)
 - [A grid meter subtracted an outdated OCPP sample](record-grid-meter-subtracts-stale-sample.md)
 - [Below a meter, an arrival waited over a minute behind later ones](record-meter-starves-ocpp-arrivals.md)
@@ -633,6 +692,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [A new tariff priced energy that was drawn before it was saved](record-tariff-change-reprices-energy.md)
 - [A total, a meter and a plan started and stopped a vehicle without end](record-total-and-plan-oscillate.md)
 - [A driver whom the CSMS had refused charged on after a reconnect](refusal-lost-at-reconnect.md)
+- [A charger that refused its profiles cost its vehicle its precedence](refusing-charger-passes-for-full.md)
 - [A copy that is relayed while the outbox is unreachable is not marked](relayed-copy-is-not-marked.md)
 - [Renaming a circuit of an offline site stopped the other depots](rename-at-offline-site-stops-others.md)
 - [A rename skipped confirmations](rename-skips-confirmation.md)
@@ -648,16 +708,24 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [Sessions that a charger's firmware forgets or cannot tell apart](sessions-that-firmware-forgets.md)
 - [Sheets ignore text that they do not understand](sheets-ignore-unknown-text.md)
 - [Sheets in ordinary forms are refused](sheets-refuse-ordinary-forms.md)
+- [A short OCPP lease ended before an offline site renewed it](short-ocpp-lease-ends-before-site-renews.md)
+- [The shortfalls count a vehicle that has left its cut-off OCPP charger](shortfalls-count-vehicle-that-left-offline.md)
 - [A person's token outlasts their membership of a group](sign-on-outlasts-membership.md)
 - [A copied or stolen site node](site-copied-or-stolen.md)
 - [A scrape of a starting site node raced with its construction](site-metrics-race.md)
 - [An offline site misses a correction of the store's clock](site-misses-clock-correction.md)
 - [A site's truthful report was clamped](site-report-clamped-below-hardware-maximum.md)
+- [A site reported a cap as `secured` before its delegation was stored](site-secures-cap-before-delegation.md)
+- [After an outage, a site's redials to the CSMS delayed safety cuts](sites-csms-redials-delay-safety-cut.md)
+- [An early cap selected depots by their labels from before a waiting edit](sites-cut-by-new-label-waits-for-edit.md)
+- [An offline site never ended a cap that had overtaken a large update](sites-early-cap-outlasts-its-end.md)
 - [A high voltage became an observed maximum](sites-grid-meter-in-watts-latches-false-maximum.md)
 - [True grid readings were refused after OCPP vehicles had tapered](sites-grid-meter-refuses-true-readings.md)
 - [The store dropped a site's spooled sessions](sites-late-spool-drops-sessions.md)
 - [A site's late confirmations hid a part of an excess](sites-late-start-missing-from-history.md)
+- [The death of the store's leader took a site on a slow uplink to its offline limit](sites-leader-failure-resends-all-rules.md)
 - [A moved charger lost its spooled sessions](sites-moved-charger-loses-spooled-sessions.md)
+- [A site node's unsent sessions were dropped after their charger had moved](sites-moved-charger-loses-unsent-sessions.md)
 - [A charger that left a site's depot stayed at that site](sites-moved-charger-stays-at-site.md)
 - [An offline site priced energy by a tariff that had been replaced](sites-offline-site-prices-by-old-tariff.md)
 - [An overtaken reading replaced a slow meter's valid one](sites-overtaken-slow-reading-lowers-load.md)
@@ -672,13 +740,21 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [A slow grid meter understated a constant load](sites-slow-grid-meter-understates-load.md)
 - [A slow meter's reading was stale before its bound](sites-slow-meter-stale-before-its-bound.md)
 - [Over a slow uplink no cap read `enforced`, and a site served no OCPP charger](sites-slow-uplink-never-enforced.md)
+- [Over an uplink with a round trip above 0.8 s, a site sent no record](sites-slow-uplink-never-sends-records.md)
+- [A stream of small writes kept a restarted site from serving its depot](sites-small-writes-starve-catch-up.md)
+- [A site that started in an outage lost its records if a controller had served its depot meanwhile](sites-start-in-outage-after-handover-loses-records.md)
+- [A site that started on a full disk never sent its spool](sites-start-on-full-disk-withholds-records.md)
 - [Status reads blocked the grid readings of a site's depot](sites-status-reads-delay-meter-cut.md)
+- [Over a slow uplink a site never connected, or never sent a record](sites-uplink-over-one-second-never-connects.md)
 - [A slow record follower stopped the transfer of the history](slow-record-follower-stops-history-transfer.md)
 - [One slow successor throttled the writes of the whole fleet](slow-takeover-throttles-fleet.md)
 - [Slow uploads of one depot delayed a safety cut in another by 39 s](slow-uploads-delay-safety-cut.md)
 - [A legal upgrade with two `Connection` lines got status 400](split-connection-header-refused.md)
 - [Stalled uploads of one depot delayed a safety cut in another by 38 s](stalled-uploads-delay-safety-cut.md)
+- [Standby current that followed its own withdrawal stopped an arriving vehicle](standby-grant-overtakes-withdrawal.md)
+- [Totals, brief faults and many caps had no events](states-without-events.md)
 - [After the store's clock was set back, an exceeded cap read `enforced`](step-back-keeps-stepped-bound.md)
+- [Firmware without steps left a part of the offline limit unused](stepless-firmware-wastes-offline-share.md)
 - [One flipped bit made a store ignore later revocations](store-corrupt-revocation-file.md)
 - [One cut link between the two leaders blocked billing commands and backups](store-cut-link-blocks-billing-commands.md)
 - [A stopped store counted as one with room](store-dead-member-counts-as-room.md)
@@ -692,14 +768,21 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [One stopped record replica blocked backups and event streams](store-one-stopped-copy-blocks-backups.md)
 - [After an outage, the first controller to return got all depots](store-outage-moves-all-depots.md)
 - [Two replacements in a row left the record store without a majority](store-removal-overtakes-record-copy.md)
+- [A new admin token gets 403 for billing while one store's disk is slow](store-slow-disk-refuses-new-admin-token.md)
 - [A takeover in an outage of the record store dropped events](store-takeover-drops-queued-events.md)
 - [A takeover in an outage of the record store dropped sessions](store-takeover-drops-queued-sessions.md)
 - [A takeover's reports kept audit entries from the record store](takeover-reports-starve-transfer.md)
+- [Renaming a metered circuit stops the vehicles that rest on its reading](topology-rename-of-metered-circuit-stops-vehicle.md)
 - [A total read enforced while a site under it was offline](total-enforced-without-evidence.md)
 - [A total gave freed current to an offline site](total-gives-current-to-offline-site.md)
+- [A total read `enforced` after an edit had raised a base load beside its readings](total-misses-metered-base-load-edit.md)
 - [A scheduled total relied on the step of a silent charger with an untrusted clock](total-relies-on-untrusted-step.md)
+- [After a site's restart, an edit of another depot left a total exceeded](totals-closed-site-excuses-waiting-vehicles.md)
 - [A triggered sample was answered, and lost at a reconnect](triggered-sample-answered-from-memory.md)
 - [The manual described a filter of statuses that did not exist](triggered-status-is-relayed.md)
+- [Vehicles stopped because a new owner could not cut them under an undated reading](undated-reading-blocks-cut.md)
+- [A single-phase vehicle was deferred like the others of its model, and read `on_track`](unmeasured-vehicle-reads-on-track.md)
+- [A charger with an unusable clock lost its share of an offline limit](unusable-clock-loses-offline-share.md)
 - [An id in another letter case registers a second vehicle](vehicle-id-in-another-letter-case.md)
 - [A clock that was a week ahead deleted all events](wrong-clock-deletes-events.md)
 - [The zones' packet relay stalled beside the load generator](zones-relay-stalls.md)
