@@ -130,7 +130,7 @@ func TestCapsThatStartInAMeteredDepotStopNobody(t *testing.T) {
 }
 
 func TestMeteredDepotKeepsChargingInARestartAndARestore(t *testing.T) {
-	t.Parallel()
+	// This test is not parallel, because its restore must end before the leases do.
 	c := startUnverifiedCluster(t, newDepotWithBaseLoad("a", "b", "c"))
 	c.plug("a", "b", "c")
 	c.putRule("cap", newDepotCap("north", 64))

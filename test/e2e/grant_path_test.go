@@ -353,7 +353,7 @@ func TestVehicleMinimumAndMaximumBelowTheChargersSettings(t *testing.T) {
 }
 
 func TestRestoredHistoryHasNoIncreaseBeforeTheConfirmation(t *testing.T) {
-	t.Parallel()
+	// This test is not parallel, because its restore must end before the leases do.
 	c := startCheckedCluster(t, func(report *verify.Report) {
 		assert.Positive(t, report.Promises["P1"].Checks["restore_increases"].CheckedCount)
 	}, newDepot("north", 64, "a", "b"))
