@@ -135,7 +135,9 @@ type DepotEvent struct {
 	// Those of a rule with labels or of a total, never in an EventPage.
 	CoveredDepots []*CoveredDepot `protobuf:"bytes,22,rep,name=covered_depots,json=coveredDepots,proto3" json:"covered_depots,omitempty"`
 	// With KIND_GAP: the events of a former owner that would have followed newer states of their subjects, oldest first.
-	LateEvents    []*DepotEvent `protobuf:"bytes,25,rep,name=late_events,json=lateEvents,proto3" json:"late_events,omitempty"`
+	LateEvents []*DepotEvent `protobuf:"bytes,25,rep,name=late_events,json=lateEvents,proto3" json:"late_events,omitempty"`
+	// EventLog.audit_number when the event was logged. A stream has the rule changes up to it before the event.
+	AuditNumber   uint64 `protobuf:"varint,26,opt,name=audit_number,json=auditNumber,proto3" json:"audit_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -343,6 +345,13 @@ func (x *DepotEvent) GetLateEvents() []*DepotEvent {
 		return x.LateEvents
 	}
 	return nil
+}
+
+func (x *DepotEvent) GetAuditNumber() uint64 {
+	if x != nil {
+		return x.AuditNumber
+	}
+	return 0
 }
 
 type CoveredDepot struct {
@@ -731,8 +740,10 @@ type EventLog struct {
 	SizeBytes    int64                  `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// The time of the oldest, or earlier.
 	OldestUnixMicros int64 `protobuf:"varint,4,opt,name=oldest_unix_micros,json=oldestUnixMicros,proto3" json:"oldest_unix_micros,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Only in the partition without a tier: the last entry of the audit trail that precedes the next event. 0 before version 6.
+	AuditNumber   uint64 `protobuf:"varint,5,opt,name=audit_number,json=auditNumber,proto3" json:"audit_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EventLog) Reset() {
@@ -789,6 +800,13 @@ func (x *EventLog) GetSizeBytes() int64 {
 func (x *EventLog) GetOldestUnixMicros() int64 {
 	if x != nil {
 		return x.OldestUnixMicros
+	}
+	return 0
+}
+
+func (x *EventLog) GetAuditNumber() uint64 {
+	if x != nil {
+		return x.AuditNumber
 	}
 	return 0
 }
@@ -890,7 +908,9 @@ type EventPage struct {
 	// Events above after_number have been deleted.
 	HasGap bool `protobuf:"varint,4,opt,name=has_gap,json=hasGap,proto3" json:"has_gap,omitempty"`
 	// The numbers of another record group, as after a restore, are unrelated.
-	GroupId       string `protobuf:"bytes,5,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	GroupId string `protobuf:"bytes,5,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// The present EventLog.audit_number.
+	AuditNumber   uint64 `protobuf:"varint,6,opt,name=audit_number,json=auditNumber,proto3" json:"audit_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -960,11 +980,18 @@ func (x *EventPage) GetGroupId() string {
 	return ""
 }
 
+func (x *EventPage) GetAuditNumber() uint64 {
+	if x != nil {
+		return x.AuditNumber
+	}
+	return 0
+}
+
 var File_ampgrant_wire_v1_events_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_events_proto_rawDesc = "" +
 	"\n" +
-	"\x1dampgrant/wire/v1/events.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/model.proto\"\xfc\b\n" +
+	"\x1dampgrant/wire/v1/events.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/model.proto\"\x9f\t\n" +
 	"\n" +
 	"DepotEvent\x125\n" +
 	"\x04kind\x18\x01 \x01(\x0e2!.ampgrant.wire.v1.DepotEvent.KindR\x04kind\x12\x1d\n" +
@@ -997,7 +1024,8 @@ const file_ampgrant_wire_v1_events_proto_rawDesc = "" +
 	"\x04rule\x18\x15 \x01(\v2\x16.ampgrant.wire.v1.RuleR\x04rule\x12E\n" +
 	"\x0ecovered_depots\x18\x16 \x03(\v2\x1e.ampgrant.wire.v1.CoveredDepotR\rcoveredDepots\x12=\n" +
 	"\vlate_events\x18\x19 \x03(\v2\x1c.ampgrant.wire.v1.DepotEventR\n" +
-	"lateEvents\x1a9\n" +
+	"lateEvents\x12!\n" +
+	"\faudit_number\x18\x1a \x01(\x04R\vauditNumber\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x95\x01\n" +
@@ -1045,13 +1073,14 @@ const file_ampgrant_wire_v1_events_proto_rawDesc = "" +
 	"\x0fChargerLocation\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x1f\n" +
 	"\vunix_micros\x18\x02 \x01(\x03R\n" +
-	"unixMicros\"\x92\x01\n" +
+	"unixMicros\"\xb5\x01\n" +
 	"\bEventLog\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12#\n" +
 	"\rdeleted_count\x18\x02 \x01(\x04R\fdeletedCount\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x12,\n" +
-	"\x12oldest_unix_micros\x18\x04 \x01(\x03R\x10oldestUnixMicros\"\xe7\x02\n" +
+	"\x12oldest_unix_micros\x18\x04 \x01(\x03R\x10oldestUnixMicros\x12!\n" +
+	"\faudit_number\x18\x05 \x01(\x04R\vauditNumber\"\xe7\x02\n" +
 	"\n" +
 	"EventQuery\x12&\n" +
 	"\fafter_number\x18\x01 \x01(\x04H\x00R\vafterNumber\x88\x01\x01\x12&\n" +
@@ -1063,14 +1092,15 @@ const file_ampgrant_wire_v1_events_proto_rawDesc = "" +
 	"\x10TokenLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x0f\n" +
-	"\r_after_number\"\xb1\x01\n" +
+	"\r_after_number\"\xd4\x01\n" +
 	"\tEventPage\x124\n" +
 	"\x06events\x18\x01 \x03(\v2\x1c.ampgrant.wire.v1.DepotEventR\x06events\x12\x1f\n" +
 	"\vlast_number\x18\x02 \x01(\x04R\n" +
 	"lastNumber\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12\x17\n" +
 	"\ahas_gap\x18\x04 \x01(\bR\x06hasGap\x12\x19\n" +
-	"\bgroup_id\x18\x05 \x01(\tR\agroupIdB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
+	"\bgroup_id\x18\x05 \x01(\tR\agroupId\x12!\n" +
+	"\faudit_number\x18\x06 \x01(\x04R\vauditNumberB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
 
 var (
 	file_ampgrant_wire_v1_events_proto_rawDescOnce sync.Once

@@ -47,6 +47,7 @@ func (m *DepotEvent) CloneVT() *DepotEvent {
 	r.DepotId = m.DepotId
 	r.Epoch = m.Epoch
 	r.Rule = m.Rule.CloneVT()
+	r.AuditNumber = m.AuditNumber
 	if rhs := m.Labels; rhs != nil {
 		tmpContainer := make(map[string]string, len(rhs))
 		for k, v := range rhs {
@@ -233,6 +234,7 @@ func (m *EventLog) CloneVT() *EventLog {
 	r.DeletedCount = m.DeletedCount
 	r.SizeBytes = m.SizeBytes
 	r.OldestUnixMicros = m.OldestUnixMicros
+	r.AuditNumber = m.AuditNumber
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -292,6 +294,7 @@ func (m *EventPage) CloneVT() *EventPage {
 	r.HasMore = m.HasMore
 	r.HasGap = m.HasGap
 	r.GroupId = m.GroupId
+	r.AuditNumber = m.AuditNumber
 	if rhs := m.Events; rhs != nil {
 		tmpContainer := make([]*DepotEvent, len(rhs))
 		for k, v := range rhs {
@@ -427,6 +430,9 @@ func (this *DepotEvent) EqualVT(that *DepotEvent) bool {
 				return false
 			}
 		}
+	}
+	if this.AuditNumber != that.AuditNumber {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -669,6 +675,9 @@ func (this *EventLog) EqualVT(that *EventLog) bool {
 	if this.OldestUnixMicros != that.OldestUnixMicros {
 		return false
 	}
+	if this.AuditNumber != that.AuditNumber {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -769,6 +778,9 @@ func (this *EventPage) EqualVT(that *EventPage) bool {
 	if this.GroupId != that.GroupId {
 		return false
 	}
+	if this.AuditNumber != that.AuditNumber {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -808,6 +820,13 @@ func (m *DepotEvent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AuditNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AuditNumber))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
 	}
 	if len(m.LateEvents) > 0 {
 		for iNdEx := len(m.LateEvents) - 1; iNdEx >= 0; iNdEx-- {
@@ -1423,6 +1442,11 @@ func (m *EventLog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AuditNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AuditNumber))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.OldestUnixMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestUnixMicros))
 		i--
@@ -1577,6 +1601,11 @@ func (m *EventPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AuditNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AuditNumber))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.GroupId) > 0 {
 		i -= len(m.GroupId)
 		copy(dAtA[i:], m.GroupId)
@@ -1726,6 +1755,9 @@ func (m *DepotEvent) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.AuditNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AuditNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1891,6 +1923,9 @@ func (m *EventLog) SizeVT() (n int) {
 	if m.OldestUnixMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldestUnixMicros))
 	}
+	if m.AuditNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AuditNumber))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1961,6 +1996,9 @@ func (m *EventPage) SizeVT() (n int) {
 	l = len(m.GroupId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AuditNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AuditNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2748,6 +2786,25 @@ func (m *DepotEvent) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditNumber", wireType)
+			}
+			m.AuditNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AuditNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3888,6 +3945,25 @@ func (m *EventLog) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditNumber", wireType)
+			}
+			m.AuditNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AuditNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4427,6 +4503,25 @@ func (m *EventPage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.GroupId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditNumber", wireType)
+			}
+			m.AuditNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AuditNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -279,6 +279,7 @@ type RecordCommand struct {
 	//	*RecordCommand_Removals
 	//	*RecordCommand_RuleEnds
 	//	*RecordCommand_TotalStates
+	//	*RecordCommand_AuditNumber
 	Kind          isRecordCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -384,6 +385,15 @@ func (x *RecordCommand) GetTotalStates() *TotalStates {
 	return nil
 }
 
+func (x *RecordCommand) GetAuditNumber() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*RecordCommand_AuditNumber); ok {
+			return x.AuditNumber
+		}
+	}
+	return 0
+}
+
 type isRecordCommand_Kind interface {
 	isRecordCommand_Kind()
 }
@@ -417,6 +427,11 @@ type RecordCommand_TotalStates struct {
 	TotalStates *TotalStates `protobuf:"bytes,7,opt,name=total_states,json=totalStates,proto3,oneof"`
 }
 
+type RecordCommand_AuditNumber struct {
+	// Raises EventLog.audit_number.
+	AuditNumber uint64 `protobuf:"varint,8,opt,name=audit_number,json=auditNumber,proto3,oneof"`
+}
+
 func (*RecordCommand_Batch) isRecordCommand_Kind() {}
 
 func (*RecordCommand_Billing) isRecordCommand_Kind() {}
@@ -430,6 +445,8 @@ func (*RecordCommand_Removals) isRecordCommand_Kind() {}
 func (*RecordCommand_RuleEnds) isRecordCommand_Kind() {}
 
 func (*RecordCommand_TotalStates) isRecordCommand_Kind() {}
+
+func (*RecordCommand_AuditNumber) isRecordCommand_Kind() {}
 
 // Removals ends the sessions and states of chargers and depots that have left the topology.
 // An element has no effect if an owner has reported its subject since the leader read it.
@@ -1419,7 +1436,7 @@ const file_ampgrant_wire_v1_records_proto_rawDesc = "" +
 	"\x0eRecordMutation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x17\n" +
-	"\aend_key\x18\x03 \x01(\fR\x06endKey\"\xb8\x03\n" +
+	"\aend_key\x18\x03 \x01(\fR\x06endKey\"\xdd\x03\n" +
 	"\rRecordCommand\x125\n" +
 	"\x05batch\x18\x01 \x01(\v2\x1d.ampgrant.wire.v1.RecordBatchH\x00R\x05batch\x12<\n" +
 	"\abilling\x18\x02 \x01(\v2 .ampgrant.wire.v1.BillingCommandH\x00R\abilling\x128\n" +
@@ -1427,7 +1444,8 @@ const file_ampgrant_wire_v1_records_proto_rawDesc = "" +
 	"\x06events\x18\x04 \x01(\v2\x1d.ampgrant.wire.v1.EventReportH\x00R\x06events\x128\n" +
 	"\bremovals\x18\x05 \x01(\v2\x1a.ampgrant.wire.v1.RemovalsH\x00R\bremovals\x129\n" +
 	"\trule_ends\x18\x06 \x01(\v2\x1a.ampgrant.wire.v1.RuleEndsH\x00R\bruleEnds\x12B\n" +
-	"\ftotal_states\x18\a \x01(\v2\x1d.ampgrant.wire.v1.TotalStatesH\x00R\vtotalStatesB\x06\n" +
+	"\ftotal_states\x18\a \x01(\v2\x1d.ampgrant.wire.v1.TotalStatesH\x00R\vtotalStates\x12#\n" +
+	"\faudit_number\x18\b \x01(\x04H\x00R\vauditNumberB\x06\n" +
 	"\x04kind\"\xa5\x01\n" +
 	"\bRemovals\x12\x1f\n" +
 	"\vunix_micros\x18\x01 \x01(\x03R\n" +
@@ -1601,6 +1619,7 @@ func file_ampgrant_wire_v1_records_proto_init() {
 		(*RecordCommand_Removals)(nil),
 		(*RecordCommand_RuleEnds)(nil),
 		(*RecordCommand_TotalStates)(nil),
+		(*RecordCommand_AuditNumber)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

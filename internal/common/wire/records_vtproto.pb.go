@@ -190,6 +190,15 @@ func (m *RecordCommand_TotalStates) CloneVT() isRecordCommand_Kind {
 	return r
 }
 
+func (m *RecordCommand_AuditNumber) CloneVT() isRecordCommand_Kind {
+	if m == nil {
+		return (*RecordCommand_AuditNumber)(nil)
+	}
+	r := new(RecordCommand_AuditNumber)
+	r.AuditNumber = m.AuditNumber
+	return r
+}
+
 func (m *Removals) CloneVT() *Removals {
 	if m == nil {
 		return (*Removals)(nil)
@@ -844,6 +853,23 @@ func (this *RecordCommand_TotalStates) EqualVT(thatIface isRecordCommand_Kind) b
 		if !p.EqualVT(q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *RecordCommand_AuditNumber) EqualVT(thatIface isRecordCommand_Kind) bool {
+	that, ok := thatIface.(*RecordCommand_AuditNumber)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.AuditNumber != that.AuditNumber {
+		return false
 	}
 	return true
 }
@@ -1681,6 +1707,18 @@ func (m *RecordCommand_TotalStates) MarshalToSizedBufferVT(dAtA []byte) (int, er
 		i--
 		dAtA[i] = 0x3a
 	}
+	return len(dAtA) - i, nil
+}
+func (m *RecordCommand_AuditNumber) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RecordCommand_AuditNumber) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AuditNumber))
+	i--
+	dAtA[i] = 0x40
 	return len(dAtA) - i, nil
 }
 func (m *Removals) MarshalVT() (dAtA []byte, err error) {
@@ -2710,6 +2748,15 @@ func (m *RecordCommand_TotalStates) SizeVT() (n int) {
 		l = m.TotalStates.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *RecordCommand_AuditNumber) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 1 + protohelpers.SizeOfVarint(uint64(m.AuditNumber))
 	return n
 }
 func (m *Removals) SizeVT() (n int) {
@@ -3783,6 +3830,26 @@ func (m *RecordCommand) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &RecordCommand_TotalStates{TotalStates: v}
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditNumber", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &RecordCommand_AuditNumber{AuditNumber: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
