@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 )
 
 // Budget bounds the memory of the large messages of many peers. It is safe for concurrent use.
@@ -19,6 +20,8 @@ type Budget struct {
 	bytes, reserve *semaphore.Weighted
 	stallTimeout   time.Duration
 	createdAt      time.Time
+	// expeditedLimiter is charged with the bytes by which the large messages of expedited peers exceed their own rates.
+	expeditedLimiter *rate.Limiter
 	// shares is the set of each *share that has been acquired.
 	shares sync.Map
 }
@@ -50,7 +53,10 @@ func NewDefaultBudget() *Budget {
 
 // NewBudget takes a byteCount and a reserveBytes of at least codec.MaxMessageBytes each.
 func NewBudget(byteCount, reserveBytes int64, stallTimeout time.Duration) *Budget {
-	return &Budget{bytes: semaphore.NewWeighted(byteCount), reserve: semaphore.NewWeighted(reserveBytes), stallTimeout: stallTimeout, createdAt: time.Now()}
+	return &Budget{
+		bytes: semaphore.NewWeighted(byteCount), reserve: semaphore.NewWeighted(reserveBytes), stallTimeout: stallTimeout, createdAt: time.Now(),
+		expeditedLimiter: rate.NewLimiter(expeditedBytesPerSecond, expeditedBurstBytes),
+	}
 }
 
 // CountShares returns the number of messages that hold a part of the budget.

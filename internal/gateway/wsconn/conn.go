@@ -64,7 +64,7 @@ type Conn struct {
 	closeTimer *time.Timer
 	// cancelWait is nil unless the reader waits.
 	cancelWait context.CancelFunc
-	// expediteWait is nil unless it waits for the shared part of its Budget.
+	// expediteWait is nil unless it waits for the shared part of its Budget, or after a large message.
 	expediteWait            context.CancelFunc
 	isShutDown, isExpedited bool
 }

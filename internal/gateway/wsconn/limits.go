@@ -11,6 +11,9 @@ const (
 	BytesPerSecond = 128 << 10
 	// BurstBytes is two messages of the largest size.
 	BurstBytes = 2 * codec.MaxMessageBytes
+	// All expedited peers of a Budget together may exceed their own rates by expeditedBytesPerSecond, after a burst of expeditedBurstBytes.
+	expeditedBytesPerSecond = 32 * BytesPerSecond
+	expeditedBurstBytes     = 8 * BurstBytes
 	// messageOverheadBytes is added to each message, so a charger empties its queue at about 100 messages a second.
 	messageOverheadBytes = 512
 	// LargeMessageBytes is the size above which messages share largeMessageBudgetBytes.

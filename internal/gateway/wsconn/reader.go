@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"compress/flate"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -16,7 +15,6 @@ import (
 	"github.com/gobwas/ws/wsflate"
 	"golang.org/x/time/rate"
 
-	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
 
@@ -51,7 +49,10 @@ type reader struct {
 
 	limiter rate.Limiter
 	// delay must pass before the next frame is handled.
-	delay  time.Duration
+	delay time.Duration
+	// isDelayTransferable is set if a large message has caused delay.
+	isDelayTransferable bool
+
 	budget *Budget
 	// share is nil unless the present message is large.
 	share *share
@@ -99,8 +100,7 @@ func (r *reader) handleInput(input []byte, mayBlock bool) (err error) {
 		case !mayBlock && (r.delay > 0 || frameCount == maxInlineFrameCount):
 			err = errNeedsGoroutine
 		case r.delay > 0:
-			err = r.conn.runUntilShutDown(func(ctx context.Context) error { return wait.Sleep(ctx, r.delay) })
-			r.delay = 0
+			err = r.conn.runUntilShutDown(r.waitForDelay)
 		default:
 			rest, err = r.handleFrame(rest, mayBlock)
 		}
@@ -147,10 +147,10 @@ func (r *reader) handleFrame(input []byte, mayBlock bool) ([]byte, error) {
 	if header.Masked {
 		ws.Cipher(payload, header.Mask, 0)
 	}
-	if header.Fin {
-		r.countBytes(len(payload) + messageOverheadBytes)
+	if isLarge := isData && r.share != nil; header.Fin {
+		r.countBytes(len(payload)+messageOverheadBytes, isLarge)
 	} else {
-		r.countBytes(len(payload) + ws.MaxHeaderSize)
+		r.countBytes(len(payload)+ws.MaxHeaderSize, isLarge)
 	}
 	switch header.OpCode {
 	case ws.OpPing:
@@ -194,13 +194,6 @@ func (r *reader) parseHeader(input []byte) (header ws.Header, rest []byte, err e
 	return header, rest, err
 }
 
-func (r *reader) countBytes(byteCount int) {
-	now := time.Now()
-	if !r.limiter.AllowN(now, byteCount) {
-		r.delay = r.limiter.ReserveN(now, byteCount).DelayFrom(now)
-	}
-}
-
 func (r *reader) handleData(payload []byte, isFinal bool) (err error) {
 	if r.isFragmented || !isFinal {
 		r.fragments = append(r.fragments, payload...)
@@ -216,7 +209,7 @@ func (r *reader) handleData(payload []byte, isFinal bool) (err error) {
 		if payload, err = r.decompressMessage(payload); err != nil {
 			return err
 		}
-		r.countBytes(max(len(payload)-compressedBytes, 0))
+		r.countBytes(max(len(payload)-compressedBytes, 0), r.share != nil)
 	}
 	r.handler.HandleMessage(payload)
 	return nil

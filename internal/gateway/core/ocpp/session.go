@@ -28,10 +28,9 @@ import (
 )
 
 const (
-	// MaxMessagesPerSecond and maxBytesPerSecond bound what a peer sends unasked. The old
-	// billing messages of a charger that empties its queue do not count.
+	// MaxMessagesPerSecond bounds what a peer sends unasked.
+	// The old billing messages of a charger that empties its queue do not count.
 	MaxMessagesPerSecond = 200
-	maxBytesPerSecond    = 2 * codec.MaxMessageBytes
 	// maxProvenAge puts a connection after every earlier one in wire.GetBootOrder.
 	maxProvenAge = wire.GatewayClockError
 	// firstGrantTimeout is the time within which an owner normally sends a connection its first grant.
@@ -172,7 +171,7 @@ func (s *Session) HandleMessage(now time.Time, message []byte) {
 	} else {
 		isExempt = s.handleReply(now, frame)
 	}
-	if !isExempt && !s.rate.admit(now, len(message)) {
+	if !isExempt && !s.rate.admit(now) {
 		s.output.Failure = newRateLimitError()
 	}
 }
@@ -194,7 +193,7 @@ func (s *Session) HandleFrame(now time.Time, frame *chargerpb.Downlink) {
 
 // HandleControlFrame counts a WebSocket ping or pong toward the rate limit.
 func (s *Session) HandleControlFrame(now time.Time) {
-	if !s.rate.admit(now, 0) && s.output.Failure == nil {
+	if !s.rate.admit(now) && s.output.Failure == nil {
 		s.output.Failure = newRateLimitError()
 	}
 }
@@ -351,24 +350,22 @@ func listNonEmpty(texts ...string) (listed []string) {
 	return listed
 }
 
-// rateWindow counts a peer's messages in the current second.
+// rateWindow counts a peer's messages in the current second. The reader of its connection limits their bytes.
 type rateWindow struct {
 	start        time.Time
 	messageCount int
-	byteCount    int
 }
 
-func (w *rateWindow) admit(now time.Time, byteCount int) bool {
+func (w *rateWindow) admit(now time.Time) bool {
 	if now.Sub(w.start) >= time.Second {
 		*w = rateWindow{start: now}
 	}
 	w.messageCount++
-	w.byteCount += byteCount
-	return w.messageCount <= MaxMessagesPerSecond && w.byteCount <= maxBytesPerSecond
+	return w.messageCount <= MaxMessagesPerSecond
 }
 
 func newRateLimitError() error {
-	return fmt.Errorf("%w: more than %d messages or %d bytes in a second", ErrRateLimit, MaxMessagesPerSecond, maxBytesPerSecond)
+	return fmt.Errorf("%w: more than %d messages in a second", ErrRateLimit, MaxMessagesPerSecond)
 }
 
 // parseChargerFrame takes a malformed reply for an error, if it can tell the call.

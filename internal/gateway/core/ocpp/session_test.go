@@ -351,3 +351,12 @@ func TestWithdrawalOnANewConnectionWaitsForTheStateOfTheOutlets(t *testing.T) {
 		}
 	})
 }
+
+// The reader of a connection limits its bytes by delays, and passes three such messages in its burst.
+func TestThreeMessagesOfTheLargestSizeInOneSecondEndNoSession(t *testing.T) {
+	h := newHarness(t, codec.Version16)
+	for index := range 3 {
+		h.receive(`[2,"%d","DataTransfer",{"vendorId":"a","data":%q}]`, index, strings.Repeat("x", codec.MaxMessageBytes-100))
+	}
+	require.NoError(t, h.failure)
+}

@@ -51,7 +51,7 @@ func (s *Session) HandleUpstreamMessage(now time.Time, message []byte) {
 	s.discardOutdatedCalls()
 	switch frame, isUnsolicited := s.proxy.HandleMessage(now, message); {
 	case !isUnsolicited:
-	case !u.rate.admit(now, len(message)) || len(u.calls)+len(u.unfilteredCalls) >= csms.MaxQueuedCalls:
+	case !u.rate.admit(now) || len(u.calls)+len(u.unfilteredCalls) >= csms.MaxQueuedCalls:
 		s.proxy.FailLink(now, newRateLimitError())
 	case frame.Type == codec.TypeCall:
 		u.unfilteredCalls = append(u.unfilteredCalls, unfilteredCall{frame, now})
