@@ -66,6 +66,7 @@ func (s *Station) FillMeasurement(now time.Time, extension *chargerpb.OcppStatus
 	// The owner reads one sum for each time, so it would ignore a held sample after a partial sum.
 	if !oldest.IsZero() && s.findHeldLoadDeadline().IsZero() && s.rotationsDueAt.IsZero() {
 		extension.MeasuredAmps, extension.MeasuredAt = new(int32(math.Round(slices.Max(sums[:])))), oldest.UnixMicro()
+		s.unsampled.recordMeasurement(extension.MeasuredAt)
 		extension.IsMeasurementLowerBound = extension.IsMeasurementLowerBound || slices.Max(latestSums[:]) >= slices.Max(sums[:])+1
 		// A station may divide its limit among its vehicles whatever their phases.
 		extension.IsMeasurementLowerBound = extension.IsMeasurementLowerBound || peakSum >= slices.Max(latestSums[:])+maxImbalanceAmps

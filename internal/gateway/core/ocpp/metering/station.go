@@ -45,6 +45,7 @@ type Station struct {
 	// loadTriggeredAt is that of anyone's latest trigger of a message with samples.
 	loadTriggeredAt time.Time
 	needsSample     bool
+	unsampled       unsampledTime
 	// hasOutputSamples is set by a usable sample of another location than the inlet, and hasExactOutputSamples if it is no lower bound.
 	hasOutputSamples, hasExactOutputSamples bool
 	// hasInstantaneousSamples is set while periodic samples show its current, and areSamplesExact if the latest is no lower bound.
@@ -136,7 +137,8 @@ func (s *Station) Step(now time.Time, deadlines *timer.Timer) (hasChanged, needs
 		s.rotationsDueAt, hasChanged = time.Time{}, true
 	}
 	isOverdue := func(id int, _ *outlet) bool { return s.getUnsampledDuration(now, id) > triggerInterval }
-	needsSample = s.needsSample || s.source.GetEncoding() != nil && now.Sub(s.loadTriggeredAt) > triggerInterval && s.countOutlets(isOverdue) > 0
+	needsSample = s.stepUnsampledTime(now, deadlines) || s.needsSample ||
+		s.source.GetEncoding() != nil && now.Sub(s.loadTriggeredAt) > triggerInterval && s.countOutlets(isOverdue) > 0
 	s.needsSample = false
 	return hasChanged, needsSample
 }
