@@ -12,4 +12,5 @@
 - **Not taken:** Doubting only the first message of a connection, because a charger with a queue for each connector may repeat another one first.
 - **Cost:** A CSMS that repeats its error for a known id gets such a message [after about 30 s or 5 retries](billing-cached-error-blocks-outbox.md). Both changes of the outbox take effect at cluster version 6.
 - **What remains:** A gateway has no disk, so a copy stays unlisted if the gateway fails before it has reported it. Listing every message that may precede its connection would bury the real copies.
+  The same holds if the charger moves to another gateway, which takes the queue (`TestKnownFaultOfACopyThatItsGatewayCannotReport`).
   A malformed message is pending for two commits, or until the end of an attempt that is under way.

@@ -1,6 +1,7 @@
 package csms_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/csms"
 	"github.com/veltra-depots/ampgrant/internal/store/recordclient/recordtest"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 // These tests have a direct relay that the CSMS carries out, and of which the outbox does not know.
@@ -102,4 +104,29 @@ func requireOneMarkedCopy(w *world) {
 	require.Len(w.t, w.accepted, 2)
 	require.Equal(w.t, w.accepted[0].ID, w.accepted[1].ID)
 	require.Equal(w.t, 1, w.countMessages(duplicates))
+}
+
+// Only the gateway's memory has that copy. journal/bugs/billing-direct-copies.md has the fixes that were tried.
+func TestKnownFaultOfACopyThatItsGatewayCannotReport(t *testing.T) {
+	for name, endGateway := range map[string]func(*gateway){"fails": (*gateway).kill, "loses the charger": (*gateway).Detach} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			g := w.connect(codec.Version16)
+			w.store.SetFault(recordtest.Unreachable)
+			w.reactOnce(closesConnection)
+			w.send(g, "StopTransaction", stopPayload)
+			w.advance(10 * time.Second)
+			endGateway(g)
+			w.connect(codec.Version16)
+			w.store.SetFault(recordtest.NoFault)
+			w.advance(time.Minute)
+			require.Len(t, w.accepted, 2)
+			require.Equal(t, w.accepted[0].ID, w.accepted[1].ID)
+			var failure error
+			if count := w.countMessages(duplicates); count != 1 {
+				failure = fmt.Errorf("the outbox lists %d messages as possibly duplicated", count)
+			}
+			knownbug.ExpectFailure(t, "a directly relayed copy is not marked", "lists 0 messages", failure)
+		})
+	}
 }
