@@ -34,4 +34,21 @@ The times do not differ beyond their spread. The comparison includes the work on
 | `vcpu_wait_s` of the three workloads | 75.9, 17.4, 3.8 | 6.3, 2.0, 2.4 |
 
 The host was busier in the earlier commit's runs, so the lower times are no gain. Memory grew by 3 KiB for each native charger, which was not traced to a fix.
-With OCPP both commits used half as much again as the manual's 60 KiB. These runs were shorter, and that difference was not traced either.
+With OCPP both commits used half as much again as the 65 KiB of de445c75.
+
+## Why OCPP takes 94 KiB
+
+That figure is the RSS of all servers, divided by the chargers. [The larger heap headroom](collector-headroom.md), 6e02868e, lies between de445c75 and 3910687e, and was the suspect.
+These are single runs of `peak --protocol ocpp1.6 --scale 0.1 --duration 15s` on three shared cores. The live heap is `HeapAlloc` after a forced collection under load.
+
+| MiB | b90c7a6e | f9ee1239 |
+|---|---|---|
+| Live heap of one gateway, with 3,000 chargers | 38 | 43 |
+| Live heap of one controller; store; api node | 29; 32; 7 | 29; 33; 7 |
+| That gateway's heap at its next collection | 65 | 147 |
+| RSS of the gateways; of all servers | 264; 896 | 453; 1,365 |
+| The same with `GOGC=100`, which turns the tuning off | 253; 868 | 302; 1,027 |
+
+So the increase is real, and about two thirds of it are headroom. The state grew by at most 1.7 KiB for each charger, and a comparison of the gateways' heap profiles shows no growth beyond their sampling error.
+The remaining 20 MiB for each process also occur in the api node, so they do not depend on the chargers. They were not traced.
+The headroom was chosen for latency and stays. The manual's figure was from before it, and is corrected.
