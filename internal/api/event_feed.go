@@ -66,7 +66,7 @@ type eventPage struct {
 }
 
 func (s *server) newEventFeed(ctx context.Context, caller *wire.Token, input *eventsInput, after string) (*eventFeed, error) {
-	f := &eventFeed{server: s, caller: caller, input: input, types: map[client.EventType]bool{}, hasCursor: after != ""}
+	f := &eventFeed{server: s, caller: caller, input: input, types: map[client.EventType]bool{}, ruleVersions: map[string]uint64{}, hasCursor: after != ""}
 	for name := range strings.SplitSeq(input.Type, ",") {
 		name, isKnown := strings.TrimSpace(name), false
 		for candidate := range eventKinds {
@@ -111,7 +111,7 @@ func (f *eventFeed) readPage(ctx context.Context) (eventPage, error) {
 	} else if err != nil {
 		return f.page, err
 	}
-	if err := f.omitOutdatedEvents(ctx, stored); err != nil {
+	if err := f.loadRuleVersions(ctx, stored); err != nil {
 		return f.page, err
 	}
 	f.addEvents(stored, changes)
@@ -142,7 +142,7 @@ func (f *eventFeed) addGap(depotID, detail string) {
 	f.page.events = append(f.page.events, client.Event{Cursor: f.cursor.String(), Type: client.EventGap, Time: time.Now().UTC(), Depot: depotID, Detail: detail})
 }
 
-// addStoredGap gives the late events the cursor of their gap.
+// addStoredGap gives the late events the cursor of their gap. Only a gap for deleted events has the time of the read.
 func (f *eventFeed) addStoredGap(stored *wire.DepotEvent) {
 	detail := "events are missing that an owner of the depot could not save in time"
 	if stored.DepotId == "" {
@@ -150,6 +150,9 @@ func (f *eventFeed) addStoredGap(stored *wire.DepotEvent) {
 	}
 	f.addGap(stored.DepotId, detail)
 	gap := &f.page.events[len(f.page.events)-1]
+	if stored.UnixMicros != 0 {
+		gap.Time = time.UnixMicro(stored.UnixMicros).UTC()
+	}
 	for _, late := range stored.LateEvents {
 		if event := convertDepotEvent(late); f.selectsEvent(event) {
 			event.Cursor, event.Depot = gap.Cursor, gap.Depot
@@ -169,7 +172,7 @@ func (f *eventFeed) addEvent(event client.Event) {
 	}
 }
 
-// addEvents merges the depots' events with the rule changes, which come as early as the order of each rule allows.
+// addEvents merges the depots' events with the rule changes. The order depends only on what is stored, not on when a stream reads.
 // What must wait for a later page of the other source is read again then.
 func (f *eventFeed) addEvents(stored *wire.EventPage, changes *ruleChanges) {
 	if stored.HasGap {
@@ -178,39 +181,31 @@ func (f *eventFeed) addEvents(stored *wire.EventPage, changes *ruleChanges) {
 		}
 		f.addGap("", deletedEventsDetail)
 	}
-	pendingVersions := map[string][]uint64{}
-	for _, event := range stored.Events {
-		if event.RuleId != "" {
-			pendingVersions[event.RuleId] = append(pendingVersions[event.RuleId], event.Instance)
-		}
-	}
-	isIndependent := func(entry *wire.AuditEntry) bool {
-		return !stored.HasMore && !slices.ContainsFunc(pendingVersions[entry.SubjectId], func(version uint64) bool { return version < entry.Version })
-	}
 	f.page.hasMore = true
 	for _, event := range stored.Events {
-		namesRule := event.RuleId != ""
 		f.addRuleEvents(changes, func(entry *wire.AuditEntry) bool {
-			return namesRule && entry.Version <= event.Instance || isIndependent(entry)
+			return entry.Number <= event.AuditNumber || event.RuleId != "" && entry.Version <= event.Instance
 		})
-		if changes.isTruncated && len(changes.entries) == 0 {
+		if changes.needsNextPage() {
 			return
 		}
-		if f.cursor.eventNumber = event.Number; namesRule {
-			pendingVersions[event.RuleId] = pendingVersions[event.RuleId][1:]
-		}
-		switch event.Kind {
-		case wire.DepotEvent_KIND_GAP:
+		switch f.cursor.eventNumber = event.Number; {
+		case f.isOutdated(event):
+		case event.Kind == wire.DepotEvent_KIND_GAP:
 			f.addStoredGap(event)
-		case wire.DepotEvent_KIND_RULE_END:
+		case event.Kind == wire.DepotEvent_KIND_RULE_END:
 			f.addRuleEnd(event)
 		default:
 			f.addEvent(convertDepotEvent(event))
 		}
 	}
-	f.cursor.eventNumber = stored.LastNumber
-	f.addRuleEvents(changes, isIndependent)
-	f.page.hasMore = stored.HasMore || changes.isTruncated
+	if f.cursor.eventNumber = stored.LastNumber; !stored.HasMore {
+		// The log has no position before the finalization.
+		f.addRuleEvents(changes, func(entry *wire.AuditEntry) bool {
+			return entry.Number <= stored.AuditNumber || stored.AuditNumber == 0
+		})
+		f.page.hasMore = changes.needsNextPage()
+	}
 }
 
 func convertDepotEvent(stored *wire.DepotEvent) client.Event {

@@ -31,59 +31,62 @@ type ruleChanges struct {
 	isTruncated, hasSelectedLabels bool
 }
 
+func (c *ruleChanges) needsNextPage() bool {
+	return c.isTruncated && len(c.entries) == 0
+}
+
 func (f *eventFeed) hasRuleChanges() bool {
 	return f.types[client.EventRuleSaved] || f.types[client.EventRuleDeleted]
 }
 
-// omitOutdatedEvents deletes the events of each version of a rule whose replacement or deletion the cursor has passed.
-func (f *eventFeed) omitOutdatedEvents(ctx context.Context, stored *wire.EventPage) error {
+// loadRuleVersions adds each rule that stored names to f.ruleVersions, and shortens stored if they are too many.
+func (f *eventFeed) loadRuleVersions(ctx context.Context, stored *wire.EventPage) error {
 	if !f.hasRuleChanges() {
 		return nil
 	}
-	var kept []*wire.DepotEvent
+	if len(f.ruleVersions) >= maxRuleVersionCount {
+		clear(f.ruleVersions)
+	}
 	lookupCount := 0
-	for _, event := range stored.Events {
-		version, isKnown := f.ruleVersions[event.RuleId]
-		if event.RuleId != "" && !isKnown {
-			if lookupCount++; lookupCount > maxRuleLookupCount {
-				stored.LastNumber, stored.HasMore = event.Number-1, true
-				break
-			}
-			result, err := f.server.readAudit(ctx, f.caller, AuditParameters{Rule: event.RuleId}, &wire.AuditFilter{BeforeNumber: f.cursor.auditNumber + 1, Limit: 1})
-			if err != nil {
-				return err
-			}
-			if len(result.AuditEntries) > 0 {
-				version = result.AuditEntries[0].Version
-			}
-			f.rememberRuleVersion(event.RuleId, version)
+	for index, event := range stored.Events {
+		if _, isKnown := f.ruleVersions[event.RuleId]; isKnown || event.RuleId == "" {
+			continue
 		}
-		if version <= event.Instance {
-			kept = append(kept, event)
+		if lookupCount++; lookupCount > maxRuleLookupCount {
+			stored.Events, stored.LastNumber, stored.HasMore = stored.Events[:index], event.Number-1, true
+			break
+		}
+		parameters := AuditParameters{Rule: event.RuleId, Tier: f.getAuditTier()}
+		result, err := f.server.readAudit(ctx, f.caller, parameters, &wire.AuditFilter{BeforeNumber: f.cursor.auditNumber + 1, Limit: 1})
+		if err != nil {
+			return err
+		}
+		if f.ruleVersions[event.RuleId] = 0; len(result.AuditEntries) > 0 {
+			f.ruleVersions[event.RuleId] = result.AuditEntries[0].Version
 		}
 	}
-	stored.Events = kept
 	return nil
 }
 
-func (f *eventFeed) rememberRuleVersion(ruleID string, version uint64) {
-	if f.ruleVersions == nil || len(f.ruleVersions) >= maxRuleVersionCount {
-		f.ruleVersions = map[string]uint64{}
+// isOutdated is true for an event of a rule's version whose replacement or deletion the cursor has passed.
+func (f *eventFeed) isOutdated(event *wire.DepotEvent) bool {
+	return event.RuleId != "" && f.ruleVersions[event.RuleId] > event.Instance
+}
+
+// getAuditTier returns "" for all. An entry has the higher tier of its two rules, so only the highest tier can leave out the others.
+func (f *eventFeed) getAuditTier() string {
+	if f.input.Tier == wire.AuditTiers[0] {
+		return f.input.Tier
 	}
-	f.ruleVersions[ruleID] = version
+	return ""
 }
 
 func (f *eventFeed) readRuleChanges(ctx context.Context) (*ruleChanges, error) {
 	if !f.hasRuleChanges() {
 		return &ruleChanges{endNumber: f.cursor.auditNumber}, nil
 	}
-	// An entry has the higher tier of its two rules, so only the highest tier can leave out the others.
-	var parameters AuditParameters
-	if f.input.Tier == wire.AuditTiers[0] {
-		parameters.Tier = f.input.Tier
-	}
 	filter := &wire.AuditFilter{AfterNumber: new(f.cursor.auditNumber), Limit: auditEventPageCount, LabelsDepotId: f.input.Depot}
-	result, err := f.server.readAudit(ctx, f.caller, parameters, filter)
+	result, err := f.server.readAudit(ctx, f.caller, AuditParameters{Tier: f.getAuditTier()}, filter)
 	if err != nil {
 		return nil, err
 	}
@@ -109,8 +112,8 @@ func (f *eventFeed) addRuleEvents(changes *ruleChanges, isDue func(*wire.AuditEn
 		f.addAuditGaps(changes, entry.Number)
 		if f.cursor.auditNumber = entry.Number; entry.Rule != nil || entry.PreviousRule != nil {
 			// Most changes are of operator rules, which have no enforcement events.
-			if _, isKnown := f.ruleVersions[entry.SubjectId]; isKnown || entry.Rule.HasCapHistory() {
-				f.rememberRuleVersion(entry.SubjectId, entry.Version)
+			if _, isKnown := f.ruleVersions[entry.SubjectId]; isKnown || entry.Rule.HasCapHistory() && len(f.ruleVersions) < maxRuleVersionCount {
+				f.ruleVersions[entry.SubjectId] = entry.Version
 			}
 			f.addRuleEvent(entry, changes.hasSelectedLabels)
 		}

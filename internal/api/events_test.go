@@ -22,17 +22,33 @@ type fakeEventStore struct {
 	eventMutex  sync.Mutex
 	events      kv.Memory
 	reportCount uint64
+	// isAuditNumberFrozen delays the position of the audit trail. Before the first, that is a cluster that is not finalized.
+	isAuditNumberFrozen bool
 }
 
-func (s *fakeEventStore) QueryEvents(_ context.Context, query *wire.EventQuery) (*wire.EventPage, error) {
+// logAuditNumber requires s.eventMutex.
+func (s *fakeStore) logAuditNumber() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isAuditNumberFrozen {
+		return nil
+	}
+	return eventlog.ApplyAuditNumber(&s.events, s.state.GetLatestAuditNumber())
+}
+
+func (s *fakeStore) QueryEvents(_ context.Context, query *wire.EventQuery) (*wire.EventPage, error) {
 	s.eventMutex.Lock()
 	defer s.eventMutex.Unlock()
+	if err := s.logAuditNumber(); err != nil {
+		return nil, err
+	}
 	return eventlog.ReadPage(&s.events, query)
 }
 
 func (f *fixture) reportPlug(retention eventlog.Retention, depotID, chargerID string) {
 	f.store.eventMutex.Lock()
 	defer f.store.eventMutex.Unlock()
+	require.NoError(f.t, f.store.logAuditNumber())
 	f.store.reportCount++
 	require.NoError(f.t, eventlog.Apply(&f.store.events, wire.Version, retention, &wire.EventReport{
 		DepotId: depotID, Epoch: 1, Number: f.store.reportCount, Events: []*wire.DepotEvent{{Kind: wire.DepotEvent_KIND_PLUG, ChargerId: chargerID, State: "plugged"}},
@@ -141,6 +157,7 @@ func TestEventStreamsAreLimited(t *testing.T) {
 func (f *fixture) reportEnforcement(ruleID string, version uint64) {
 	f.store.eventMutex.Lock()
 	defer f.store.eventMutex.Unlock()
+	require.NoError(f.t, f.store.logAuditNumber())
 	f.store.reportCount++
 	event := &wire.DepotEvent{Kind: wire.DepotEvent_KIND_ENFORCEMENT, RuleId: ruleID, State: "enforced", Instance: version}
 	require.NoError(f.t, eventlog.Apply(&f.store.events, wire.Version, eventlog.DefaultRetention, &wire.EventReport{
@@ -166,7 +183,56 @@ func TestBacklogKeepsTheOrderOfEachRule(t *testing.T) {
 	f.reportEnforcement("a", f.saveCap("a", "safety", north))
 	f.saveCap("b", "safety", north)
 	texts, _ := readEvents(t, f.admin, client.EventFilter{After: start})
-	assert.Equal(t, []string{"rule.saved a", "rule.enforced a", "rule.deleted a", "rule.saved a", "rule.saved b", "rule.enforced a"}, texts)
+	assert.Equal(t, []string{"rule.saved a", "rule.enforced a", "rule.deleted a", "rule.saved a", "rule.enforced a", "rule.saved b"}, texts)
+}
+
+func (f *fixture) freezeAuditNumber(isFrozen bool) {
+	f.store.eventMutex.Lock()
+	defer f.store.eventMutex.Unlock()
+	f.store.isAuditNumberFrozen = isFrozen
+}
+
+func TestFollowerAndReplayHaveTheSameEvents(t *testing.T) {
+	f, north := newFixture(t), client.Scope{Depot: "north"}
+	_, start := readEvents(t, f.admin, client.EventFilter{})
+	var version uint64
+	var followed []string
+	cursor := start
+	for _, step := range []func(){
+		func() { f.reportPlug(eventlog.DefaultRetention, "north", "n1") },
+		func() { version = f.saveCap("late", "safety", north) },
+		func() { f.deleteCap("late") },
+		func() { f.reportEnforcement("late", version) },
+		func() { version = f.saveCap("timely", "safety", north) },
+		func() { f.freezeAuditNumber(true); f.deleteCap("timely") },
+		func() { f.reportEnforcement("timely", version) },
+		func() { f.freezeAuditNumber(false) },
+		func() { f.reportPlug(eventlog.DefaultRetention, "north", "n2") },
+	} {
+		step()
+		texts, next := readEvents(t, f.admin, client.EventFilter{After: cursor})
+		followed, cursor = append(followed, texts...), next
+	}
+	replayed, _ := readEvents(t, f.admin, client.EventFilter{After: start})
+	expected := []string{"vehicle.plugged n1", "rule.saved late", "rule.deleted late", "rule.saved timely", "rule.enforced timely", "rule.deleted timely", "vehicle.plugged n2"}
+	assert.Equal(t, expected, followed)
+	assert.Equal(t, expected, replayed)
+}
+
+func TestLogWithoutAuditNumberKeepsTheOrderOfEachRule(t *testing.T) {
+	f, north := newFixture(t), client.Scope{Depot: "north"}
+	f.freezeAuditNumber(true)
+	_, start := readEvents(t, f.admin, client.EventFilter{})
+	f.reportEnforcement("a", f.saveCap("a", "safety", north))
+	f.deleteCap("a")
+	texts, _ := readEvents(t, f.admin, client.EventFilter{After: start})
+	assert.Equal(t, []string{"rule.saved a", "rule.enforced a", "rule.deleted a"}, texts)
+}
+
+func TestStoredGapHasTheTimeOfItsReport(t *testing.T) {
+	f := &eventFeed{input: &eventsInput{}}
+	f.addStoredGap(&wire.DepotEvent{DepotId: "north", UnixMicros: 5_000_000})
+	assert.Equal(t, int64(5), f.page.events[0].Time.Unix())
 }
 
 func TestLateReportKeepsTheOrderOfItsRule(t *testing.T) {
@@ -267,7 +333,7 @@ func TestDepotFilterUsesTheLabelsOfTheTime(t *testing.T) {
 }
 
 func TestEachGapHasACursorOfItsOwn(t *testing.T) {
-	f := &eventFeed{input: &eventsInput{}, types: map[client.EventType]bool{client.EventRuleSaved: true}, cursor: eventCursor{auditNumber: 1, eventNumber: 1}}
+	f := &eventFeed{input: &eventsInput{}, types: map[client.EventType]bool{client.EventRuleSaved: true}, ruleVersions: map[string]uint64{}, cursor: eventCursor{auditNumber: 1, eventNumber: 1}}
 	f.addEvents(&wire.EventPage{HasGap: true, LastNumber: 7}, &ruleChanges{
 		entries:   []*wire.AuditEntry{{Number: 3, Action: "put_rule", Rule: &wire.Rule{Id: "a", Scope: &wire.Scope{Fleet: true}}}},
 		gaps:      []*wire.AuditGap{{Number: 2}, {Number: 5}, {Number: 9}},

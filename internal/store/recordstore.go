@@ -80,6 +80,10 @@ func (c recordControl) ListRuleEnds(tier string, after *wire.RuleEndPosition) *w
 	return readState(c.machine, func(s *state.State) *wire.RuleEnds { return s.ListRuleEnds(tier, after) })
 }
 
+func (c recordControl) GetLatestAuditNumber() uint64 {
+	return readState(c.machine, (*state.State).GetLatestAuditNumber)
+}
+
 // ListTotalStates holds the state for one total at a time, so that no write waits for all of them.
 func (c recordControl) ListTotalStates() (states []*wire.DepotEvent) {
 	for _, ruleID := range readState(c.machine, (*state.State).ListTotalIDs) {

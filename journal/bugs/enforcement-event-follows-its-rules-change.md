@@ -8,4 +8,4 @@ It was listed among the known faults.
 
 **Fix.** A stream leaves out the events of a version whose end it has passed. It remembers the versions of the caps that it has seen, and looks up others in the audit trail, at most 32 for a page.
 
-**Test.** `TestLateReportKeepsTheOrderOfItsRule`, `TestOpenStreamOmitsOnlyTheEventsOfReplacedVersions`. **Cost.** A later reader can get such an event, in order, that a prompt one did not.
+**Test.** `TestLateReportKeepsTheOrderOfItsRule`, `TestOpenStreamOmitsOnlyTheEventsOfReplacedVersions`. **Cost.** A later reader could get such an event that a prompt one did not, until [the two logs got one order](readers-get-different-events.md).

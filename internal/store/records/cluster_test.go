@@ -57,6 +57,7 @@ type cluster struct {
 
 // member implements Control.
 type member struct {
+	auditNumber atomic.Uint64
 	Member
 	cluster          *cluster
 	runtimeDirectory string
@@ -120,6 +121,8 @@ func (*member) IsRemoved(depotID, chargerID string, _ uint64, _ int64) bool {
 }
 
 func (*member) ListRuleEnds(string, *wire.RuleEndPosition) *wire.RuleEnds { return nil }
+
+func (m *member) GetLatestAuditNumber() uint64 { return m.auditNumber.Load() }
 
 func (*member) ListTotalStates() []*wire.DepotEvent { return nil }
 

@@ -98,6 +98,9 @@ func (g *group) run(onOpen func()) {
 	g.goroutines.Go(func() {
 		g.repeatWhileLeading(totalStateInterval, "cannot log the enforcement of totals", (*leaderTerm).logTotalStates)
 	})
+	g.goroutines.Go(func() {
+		g.repeatWhileLeading(auditNumberInterval, "cannot log the position of the audit trail", (*leaderTerm).logAuditNumber)
+	})
 	g.fail(g.replica.Run(g.ctx))
 	g.goroutines.Wait()
 }

@@ -136,7 +136,9 @@ const maxBackgroundCommandCount, maxBackgroundBytes = 64, 32 << 10
 // getUrgency lets the owners' reports, which are most entries, share few fsyncs.
 func getUrgency(commands []*wire.RecordCommand) replica.Urgency {
 	isLarge := len(commands) > maxBackgroundCommandCount || (&wire.RecordRequests{Commands: commands}).SizeVT() > maxBackgroundBytes
-	if isLarge || slices.ContainsFunc(commands, func(command *wire.RecordCommand) bool { return !command.IsOwnerReport() }) {
+	if isLarge || slices.ContainsFunc(commands, func(command *wire.RecordCommand) bool {
+		return !command.IsOwnerReport() && command.GetAuditNumber() == 0
+	}) {
 		return replica.Routine
 	}
 	return replica.Background

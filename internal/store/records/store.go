@@ -58,6 +58,8 @@ type Control interface {
 	IsRemoved(depotID, chargerID string, epoch uint64, unixMicros int64) bool
 	// ListRuleEnds is state.State.ListRuleEnds of the local state.
 	ListRuleEnds(tier string, after *wire.RuleEndPosition) *wire.RuleEnds
+	// GetLatestAuditNumber is state.State.GetLatestAuditNumber of the local state.
+	GetLatestAuditNumber() uint64
 	// ListTotalStates returns state.State.DescribeTotal of each total in the local state that has an event.
 	ListTotalStates() []*wire.DepotEvent
 	// GetTariffs is state.State.GetTariffs of the local state.

@@ -79,6 +79,7 @@ func (a *application) appendEvent(event *wire.DepotEvent) error {
 	counter.Count++
 	log.Count = counter.Count
 	event.Number, event.DepotId, event.Labels, event.Epoch = counter.Count, a.report.DepotId, a.report.Labels, 0
+	event.AuditNumber = counter.AuditNumber
 	sizeBytes, err := kv.WriteMessage(a.store, p.buildEventKey(event.Number), event)
 	log.SizeBytes += int64(sizeBytes)
 	return err

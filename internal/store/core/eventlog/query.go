@@ -23,9 +23,9 @@ func ReadPage(store kv.Reader, query *wire.EventQuery) (*wire.EventPage, error) 
 		return nil, err
 	}
 	if query.AfterNumber == nil || *query.AfterNumber >= counter.Count {
-		return &wire.EventPage{LastNumber: counter.Count, HasGap: query.GetAfterNumber() > counter.Count}, nil
+		return &wire.EventPage{LastNumber: counter.Count, AuditNumber: counter.AuditNumber, HasGap: query.GetAfterNumber() > counter.Count}, nil
 	}
-	page := &wire.EventPage{LastNumber: counter.Count}
+	page := &wire.EventPage{LastNumber: counter.Count, AuditNumber: counter.AuditNumber}
 	for _, p := range partitions {
 		if err := readPartition(store, p, query, page); err != nil {
 			return nil, err

@@ -189,6 +189,8 @@ const (
 	UnnoticedEventLosses = Behavior(Version5)
 	// NoRuleEnds knows no RuleEnds, so a rule whose end_time passes has no event.
 	NoRuleEnds = Behavior(Version5)
+	// UnorderedRuleChanges keeps no position of the audit trail in the event log, so each stream merges the two in its own order.
+	UnorderedRuleChanges = Behavior(Version5)
 	// NoTotalEvents knows no TotalStates, so the enforcement of a total has no event.
 	NoTotalEvents = Behavior(Version5)
 	// NoRemovals knows no Removals, so the sessions and states of removed chargers and depots never end.

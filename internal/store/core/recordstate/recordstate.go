@@ -96,6 +96,8 @@ func Apply(store kv.Writer, entry *wire.RecordEntry) (Effects, error) {
 			effects.Results[index], err = &wire.RecordResult{}, eventlog.ApplyRuleEnds(store, eventRetention, entry.UnixMicros, ends)
 		} else if states := command.GetTotalStates(); states != nil {
 			effects.Results[index], err = &wire.RecordResult{}, eventlog.ApplyTotalStates(store, entry.FormatVersion, eventRetention, entry.UnixMicros, states)
+		} else if auditNumber := command.GetAuditNumber(); auditNumber > 0 {
+			effects.Results[index], err = &wire.RecordResult{}, eventlog.ApplyAuditNumber(store, auditNumber)
 		} else {
 			err = Validate(command)
 		}

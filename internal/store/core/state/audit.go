@@ -25,6 +25,11 @@ const (
 	actionRestore        = "restore"
 )
 
+// GetLatestAuditNumber returns that of the last entry of the audit trail.
+func (s *State) GetLatestAuditNumber() uint64 {
+	return s.history.getTrail().LatestNumber
+}
+
 // recordAudit records a change of the current revision, of anything but a rule or a depot.
 func (s *State) recordAudit(tokenID, action, subjectID string) {
 	s.appendAuditEntry(wire.AuditTierAdmin, &wire.AuditEntry{TokenId: tokenID, Action: action, SubjectId: subjectID})
