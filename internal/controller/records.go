@@ -56,6 +56,8 @@ type recordReporter struct {
 	senders    sync.WaitGroup
 	epochs     map[*depot]*epochReports
 	endedBytes atomic.Int64
+	// outageUntil is the instant from which no former owner should still repeat a report, by those that this process has had to wait for.
+	outageUntil atomic.Int64
 }
 
 // epochReports belongs to the goroutine of recordReporter.run.
@@ -244,11 +246,13 @@ func (r *recordReporter) sendReports(ctx context.Context, d *depot, energy []*wi
 		defer release()
 		if previous != nil {
 			<-previous
-		} else if len(energy) > 0 { // Energy may come in any order, so it finds out whether the record store is available.
-			startedAt := time.Now()
-			epoch.followsOutage = r.retryReport(ctx, d, func() error { return r.store.ReportEnergy(ctx, energy[0]) })
-			if energy = energy[1:]; time.Since(startedAt) >= accounting.CollectionPeriod {
-				_ = wait.Sleep(ctx, formerOwnerDelay)
+		} else {
+			if len(energy) > 0 { // Energy may come in any order, so it finds out whether the record store is available.
+				epoch.followsOutage = r.retryReport(ctx, d, func() error { return r.store.ReportEnergy(ctx, energy[0]) })
+				energy = energy[1:]
+			}
+			if delay := time.Duration(r.outageUntil.Load()) - r.controller.readClock(); delay > 0 {
+				_ = wait.Sleep(ctx, delay)
 			}
 		}
 		for _, report := range changes {
@@ -262,8 +266,12 @@ func (r *recordReporter) sendReports(ctx context.Context, d *depot, energy []*wi
 }
 
 func (r *recordReporter) retryReport(ctx context.Context, d *depot, send func() error) (hasRetried bool) {
-	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, accounting.CollectionPeriod) {
-		switch err := send(); {
+	for startedAt := r.controller.readClock(); ctx.Err() == nil; _ = wait.Sleep(ctx, accounting.CollectionPeriod) {
+		err := send()
+		if now := r.controller.readClock(); now-startedAt >= accounting.CollectionPeriod {
+			r.outageUntil.Store(int64(now + formerOwnerDelay))
+		}
+		switch {
 		case err == nil:
 			return hasRetried
 		case !recordclient.IsTransient(err):

@@ -54,6 +54,30 @@ func (s *memoryRecordStore) ReportEvents(_ context.Context, report *wire.EventRe
 	})
 }
 
+func TestEpochThatStartsJustAfterAnOutageWaitsForTheFormerOwner(t *testing.T) {
+	localNode := nodetest.New(t, pkitest.New(t), pki.RoleController, "controller-1")
+	synctest.Test(t, func(t *testing.T) {
+		store := &memoryRecordStore{}
+		r := &recordReporter{controller: newController(Config{Node: localNode}, nil), store: store, epochs: map[*depot]*epochReports{}}
+		sendPlug := func(epoch uint64, chargerID string) {
+			r.sendReports(t.Context(), &depot{id: "north"}, nil, []*wire.EventReport{{
+				DepotId: "north", Epoch: epoch, Number: 1, Events: []*wire.DepotEvent{{Kind: wire.DepotEvent_KIND_PLUG, ChargerId: chargerID, State: "plugged"}},
+			}}, func() {})
+		}
+		store.isDown.Store(true)
+		sendPlug(1, "earlier")
+		time.Sleep(10500 * time.Millisecond)
+		store.isDown.Store(false)
+		sendPlug(2, "later")
+		r.senders.Wait()
+
+		page, err := eventlog.ReadPage(&store.records, &wire.EventQuery{AfterNumber: new(uint64(0))})
+		require.NoError(t, err)
+		require.Len(t, page.Events, 2)
+		assert.Equal(t, "earlier", page.Events[0].ChargerId)
+	})
+}
+
 func TestTakeoverInAnOutageOfTheRecordStoreLosesNoSessionAndNoEvent(t *testing.T) {
 	localNode := nodetest.New(t, pkitest.New(t), pki.RoleController, "controller-1")
 	synctest.Test(t, func(t *testing.T) {

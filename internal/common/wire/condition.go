@@ -8,13 +8,16 @@ const maxConfirmationAge = 2 * time.Second
 // ConditionOK is the condition of a depot without a problem.
 const ConditionOK = "ok"
 
+// ConditionUnconfirmed is the condition that an owner reports while the store does not answer it.
+const ConditionUnconfirmed = "unconfirmed"
+
 // GetCondition returns the depot's most severe problem, as a client.Condition.
 func (s *DepotSummary) GetCondition() string {
 	switch {
 	case s.AssertionFailure != "":
 		return "stopped"
 	case s.ConfirmationAgeMs > maxConfirmationAge.Milliseconds():
-		return "unconfirmed"
+		return ConditionUnconfirmed
 	case s.OverCapCount > 0:
 		return "over_cap"
 	case s.UnresponsiveCount > 0 || s.ConnectedCount < s.ChargerCount:

@@ -21,12 +21,14 @@ import (
 
 // docs/data-formats.md lists the keys.
 const (
+	takeoverPrefix  = "vb"
 	closedPrefix    = "vc"
 	depotPrefix     = "vd"
 	eventPrefix     = "ve"
 	formerPrefix    = "vf"
 	locationPrefix  = "vh"
 	logPrefix       = "vl"
+	lateStatePrefix = "vp"
 	ruleEndPrefix   = "vr"
 	subjectPrefix   = "vs"
 	tierEventPrefix = "vt"
@@ -72,6 +74,8 @@ type application struct {
 	// lateEvents has the superseded changes, and lateStates the last state of each of their subjects, by its key.
 	lateEvents []*wire.DepotEvent
 	lateStates map[string]*wire.DepotEvent
+	// takeoverUnixMicros is, with isLate, the time of the latest owner's first report, or 0 if that is unknown.
+	takeoverUnixMicros int64
 }
 
 func newApplication(store kv.Writer, formatVersion uint32, report *wire.EventReport) (*application, error) {
@@ -96,6 +100,9 @@ func Apply(store kv.Writer, formatVersion uint32, retention Retention, report *w
 		return err
 	}
 	a.takesLateReports, a.isLate = takesLateReports, order != reportorder.Latest
+	if err := a.trackTakeover(); err != nil {
+		return err
+	}
 	if lacksEvents {
 		if err := a.appendGap(); err != nil {
 			return err
@@ -172,8 +179,7 @@ func (a *application) updateSubject(event *wire.DepotEvent) (err error) {
 		}
 	}
 	if isSuperseded {
-		a.keepLateChange(key, stored, event)
-		return nil
+		return a.keepLateChange(key, stored, event)
 	}
 	for _, change := range a.listChanges(stored, event) {
 		if err := a.appendEvent(change); err != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -15,6 +16,7 @@ import (
 // newLateFixture sends the reports of an owner whose successor has reported van-9 at the charger "a".
 func newLateFixture(t *testing.T) *fixture {
 	f := newFixture(t)
+	f.report.UnixMicros = time.Minute.Microseconds()
 	f.sendStates(newPlug("a", "plugged", 999, "van-9"))
 	f.takeEvents()
 	f.report = &wire.EventReport{DepotId: "north", Epoch: f.report.Epoch - 1}
@@ -31,8 +33,64 @@ func TestLateEventsOfAServedChargerAreListedInAGap(t *testing.T) {
 	for _, late := range events[0].LateEvents {
 		texts = append(texts, fmt.Sprintf("%s%s %s>%s %s", late.ChargerId, late.DepartureId, late.PreviousState, late.State, late.VehicleId))
 	}
-	assert.Equal(t, []string{"a plugged> ", "a >plugged van-1", "x >short ", "a plugged> van-1", "a >plugged van-2", "x short> ", "a plugged> van-2"}, texts)
+	assert.Equal(t, []string{"a >plugged van-1", "x >short ", "a plugged> van-1", "a >plugged van-2", "x short> ", "a plugged> van-2"}, texts)
 	assert.Equal(t, []string{"gap"}, f.takeEvents())
+}
+
+func TestFormerOwnersLostLinkIsNoGap(t *testing.T) {
+	f := newLateFixture(t)
+	f.sendStates(&wire.DepotEvent{Kind: wire.DepotEvent_KIND_CONDITION, State: wire.ConditionUnconfirmed})
+	assert.Empty(t, f.takeEvents())
+	f.sendStates(&wire.DepotEvent{Kind: wire.DepotEvent_KIND_CONDITION, State: "over_cap"})
+	assert.Equal(t, []string{"gap"}, f.takeEvents())
+}
+
+func TestFormerOwnersViewOfATakeoverIsNoGap(t *testing.T) {
+	for observedAt, expected := range map[time.Duration][]string{50 * time.Second: {"gap"}, 57 * time.Second: nil, 2 * time.Minute: nil} {
+		f := newLateFixture(t)
+		f.report.UnixMicros = observedAt.Microseconds()
+		f.sendStates(newRisk("x"), &wire.DepotEvent{Kind: wire.DepotEvent_KIND_ENFORCEMENT, RuleId: "cap", State: "enforced", Instance: 7})
+		assert.Equal(t, expected, f.takeEvents(), observedAt)
+	}
+}
+
+func TestDemandThatAFormerOwnerSeesAfterItsSuccessorIsNoGap(t *testing.T) {
+	for observedAt, expected := range map[time.Duration][]string{59 * time.Second: {"gap"}, 61 * time.Second: nil} {
+		f := newLateFixture(t)
+		f.report.UnixMicros = observedAt.Microseconds()
+		f.sendStates(newPlug("a", "plugged", 0, ""))
+		assert.Equal(t, expected, f.takeEvents(), observedAt)
+	}
+}
+
+func TestLateEndIsAGapUnlessTheSuccessorHasLoggedIt(t *testing.T) {
+	for sessionID, expected := range map[uint64][]string{
+		1: {"a plugged> van-1", "a >plugged van-2"},
+		// Without session ids, the successor takes the second vehicle for the first.
+		0: {"gap"},
+	} {
+		f, departure := newFixture(t), newPlug("a", "", 0, "")
+		departure.PreviousState = "plugged"
+		f.sendStates(newPlug("a", "plugged", sessionID, "van-1"))
+		f.takeEvents()
+		former := f.report
+		f.report = &wire.EventReport{DepotId: "north", Epoch: former.Epoch + 1}
+		f.sendStates(newPlug("a", "plugged", 2*sessionID, "van-2"))
+		f.report = former
+		f.sendStates(departure)
+		assert.Equal(t, expected, f.takeEvents(), sessionID)
+	}
+}
+
+func TestLateEndFollowsItsStartInAnEarlierReport(t *testing.T) {
+	f := newLateFixture(t)
+	f.sendStates(newPlug("a", "plugged", 1, "van-1"))
+	f.takeEvents()
+	f.sendStates(newPlug("a", "", 0, ""))
+	events := f.readPage(&wire.EventQuery{AfterNumber: &f.readNumber}).Events
+	require.Len(t, events, 1)
+	require.Len(t, events[0].LateEvents, 1)
+	assert.Equal(t, []string{"", "van-1"}, []string{events[0].LateEvents[0].State, events[0].LateEvents[0].VehicleId})
 }
 
 func TestLateEventsCountTowardsAPage(t *testing.T) {
