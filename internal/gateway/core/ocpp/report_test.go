@@ -214,6 +214,44 @@ func TestSessionOutlastsATransactionThatAPauseHasEnded(t *testing.T) {
 	})
 }
 
+// The statuses of a resume and of the departure overtake the resume's start.
+func TestVehicleThatLeavesJustAfterAResumeHasOneSession(t *testing.T) {
+	for name, test := range map[string]struct {
+		sendMessages func(h *harness, resumedAt, leftAt time.Time)
+		expectedWh   int64
+	}{
+		"late start": {func(h *harness, resumedAt, leftAt time.Time) {
+			h.startTransaction(resumedAt, "DRIVER", 100).end(leftAt, "EVDisconnected", 101)
+		}, 101},
+		"lost start":                   {func(h *harness, _, _ time.Time) { h.skipTime(time.Minute) }, 100},
+		"next vehicle of the same tag": {func(h *harness, _, _ time.Time) { h.startTransaction(h.now, "DRIVER", 100) }, 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newReportingHarness(t, codec.Version16)
+			transaction := h.startTransaction(h.now, "DRIVER", 0)
+			h.sendStatus("Charging", "")
+			h.skipTime(20 * time.Second)
+			h.sendGrant(0, 0)
+			transaction.end(h.now, "Other", 100)
+			h.sendStatus("Finishing", "")
+			h.skipTime(10 * time.Second)
+			h.sendGrant(20, 20)
+			resumedAt := h.now
+			h.sendStatus("Charging", "")
+			h.skipTime(time.Second)
+			leftAt := h.now
+			h.sendStatus("Available", "")
+			h.skipTime(time.Second)
+			test.sendMessages(h, resumedAt, leftAt)
+			h.skipTime(5 * time.Second)
+			h.sendGrant(20, 20)
+			ended := h.getConnector().EndedSessions
+			require.Len(t, ended, 1)
+			assert.Equal(t, []int64{test.expectedWh, leftAt.UnixMicro()}, []int64{ended[0].EnergyWh, ended[0].EndedAt})
+		})
+	}
+}
+
 func TestSessionWithoutAKnownStartCountsFromItsFirstSample(t *testing.T) {
 	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		h := newReportingHarness(t, version)

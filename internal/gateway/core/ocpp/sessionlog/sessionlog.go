@@ -130,6 +130,10 @@ type transaction struct {
 	startedAt, endedAt time.Time
 	// inheritedAt is zero unless its end is from the handover. The status of a departure before then may be lost.
 	inheritedAt time.Time
+	// resumeStartDueAt is zero until a status has shown the resume of an interrupted one. The start of that may wait behind the status of the departure.
+	resumeStartDueAt time.Time
+	// hasLostVehicle is set for such a resume if that status has arrived first.
+	hasLostVehicle bool
 	// isUnplugged is set if the vehicle is taken to have left at endedAt, and isInterrupted if a limit has caused that end.
 	isUnplugged, isInterrupted bool
 }
@@ -184,7 +188,7 @@ func (r *record) isOverdue() bool {
 // hasDepartedBetweenTransactions reports whether departedAt separates the ended transaction from one that starts at nextStart.
 func (r *record) hasDepartedBetweenTransactions(departedAt, nextStart time.Time) bool {
 	t := &r.transaction
-	return !r.isRunning() && !t.isInterrupted && departedAt.Sub(t.startedAt) > maxClockError && departedAt.Before(nextStart)
+	return !r.isRunning() && (!t.isInterrupted || !t.resumeStartDueAt.IsZero()) && departedAt.Sub(t.startedAt) > maxClockError && departedAt.Before(nextStart)
 }
 
 // HandleEvent takes the events in the order of their messages. It reports whether event has something that no later sample
@@ -234,11 +238,15 @@ func (l *Log) applyEvent(now time.Time, event Event) (needsStorage bool) {
 	switch {
 	case event.Kind == EventStart:
 		// Step closes no session while the charger's queue drains, so a departure from that queue takes effect here.
-		if departedAt := l.station.GetConnector(id).GetDepartureTime(); r.hasDepartedBetweenTransactions(departedAt, event.OccurredAt) {
+		departedAt := l.station.GetConnector(id).GetDepartureTime()
+		if r.hasDepartedBetweenTransactions(departedAt, event.OccurredAt) {
 			r.closeSession(now, departedAt)
 		}
+		isOvertakenResume := r.session != nil && !r.transaction.resumeStartDueAt.IsZero() && departedAt.After(event.OccurredAt)
 		l.starting = r
-		r.startTransaction(now, &event)
+		if r.startTransaction(now, &event); isOvertakenResume {
+			r.transaction.hasLostVehicle = true
+		}
 		r.transaction.mayHaveLocalID = !event.IsIDExact && now.Sub(event.OccurredAt) > maxClockError
 	case event.Kind == EventNeeds && (r.session == nil || r.isOverdue()):
 		r.pendingNeeds = &event
@@ -260,7 +268,7 @@ func (l *Log) applyEvent(now time.Time, event Event) (needsStorage bool) {
 	}
 	if event.Kind == EventEnd && r.isRunning() {
 		r.transaction.endedAt, r.transaction.isUnplugged = event.OccurredAt, event.IsUnplugged
-		if l.recordStartRegister(r); r.isOverdue() {
+		if l.recordStartRegister(r); r.isOverdue() || r.transaction.hasLostVehicle {
 			r.closeSession(now, event.OccurredAt)
 		}
 	}
@@ -408,8 +416,12 @@ func (l *Log) Step(now time.Time, hasBacklog bool, deadlines *timer.Timer) (hasC
 		case r.session == nil, r.isOverdue():
 		case !r.isRunning():
 			t.isInterrupted = t.isInterrupted || c.Transaction.Phase == connector.PhaseInterrupted
+			hasDeparted := isVacant || departedAt.Sub(t.startedAt) > maxClockError
+			if t.isInterrupted && !hasDeparted && c.Transaction.Phase == connector.PhaseRunning {
+				t.resumeStartDueAt = now.Add(queueTimeout)
+			}
 			// A start in the charger's queue may continue the session, and dates its end better than a triggered status.
-			if (isVacant || departedAt.Sub(t.startedAt) > maxClockError) && (!hasBacklog || t.isUnplugged && !t.isInterrupted) {
+			if hasDeparted && (!hasBacklog || t.isUnplugged && !t.isInterrupted) && (t.resumeStartDueAt.IsZero() || deadlines.IsDue(now, t.resumeStartDueAt)) {
 				r.closeSession(now, departedAt)
 				hasChanged = true
 			}
