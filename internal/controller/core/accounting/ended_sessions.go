@@ -1,5 +1,7 @@
 package accounting
 
+import "github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+
 // maxEndedSessionCount bounds the sessions of a charger that wait for TakeEndedSessions.
 const maxEndedSessionCount = 256
 
@@ -17,6 +19,25 @@ func (c *Collector) TakeEndedSessions(handle int) []EndedSession {
 		delete(c.endedSessions, handle)
 	}
 	return sessions
+}
+
+// GetVacancy returns the latest end of a session of a Charger.Handle, and the earliest start of a running one. It has had no session in between.
+// They are unit.DistantPast and unit.DistantFuture if there is none.
+func (c *Collector) GetVacancy(handle int) (start, end unit.Instant) {
+	start, end = unit.DistantPast, unit.DistantFuture
+	if handle >= len(c.chargers) {
+		return start, end
+	}
+	for index := range c.chargers[handle].connectors {
+		target := &c.chargers[handle].connectors[index]
+		if target.newestEndID != 0 {
+			start = max(start, target.newestEndAt)
+		}
+		if target.hasLatest && !target.latest.hasEnded {
+			end = min(end, target.latest.start)
+		}
+	}
+	return start, end
 }
 
 // noteEnd ignores a repetition, and the ends in a connector's first report, whose events an earlier owner may have logged.

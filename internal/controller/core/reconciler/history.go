@@ -54,11 +54,15 @@ func (r liveChargers) GetExcess(index int) (amps unit.Amps, reason string) {
 	return r.getExcessAmps(index), r.getBlockerReason(r.clock.GetConfirmedAt(), index)
 }
 
+func (r liveChargers) GetVacancy(index int) (start, end unit.Instant) {
+	return r.energy.GetVacancy(int(r.chargers[index].handle))
+}
+
 func (r liveChargers) GetSupply(index int) report.Supply {
 	c, config, confirmedAt := &r.chargers[index], &r.layout.Chargers[index], r.clock.GetConfirmedAt()
 	progress, demand := c.progress, c.progress.Demand
 	if demand.MaxAmps == 0 && !progress.HasStrandedVehicle || config.Draining {
-		return report.Supply{}
+		return report.Supply{Handle: int(c.handle)}
 	}
 	limitAmps, _ := r.describeSteps(confirmedAt, index)
 	// The ledger counts on the end of a lease only for a trusted clock, but every OCPP charger has one.

@@ -53,3 +53,27 @@ func TestVehicleThatMustBePluggedInAgainCountsAsPaused(t *testing.T) {
 	f.runStations(time.Minute)
 	require.InDelta(t, 60, f.getShortfall().PausedSeconds, 12)
 }
+
+func TestOutageCountsOnlyWhileASessionRan(t *testing.T) {
+	// The lease ends about 35 s into the outage of 120 s.
+	for _, test := range []struct{ leftAtSeconds, nextArrivalSeconds, expectedSeconds int64 }{{2, 0, 0}, {80, 0, 45}, {2, 90, 30}} {
+		f := newNightFixture(t)
+		connector, device := &chargerpb.Connector{Id: 1}, f.devices["a"]
+		var cutOffAt int64
+		device.changeStatus = func(status *chargerpb.Status) {
+			cutOffAt, connector.Session = status.Clock, &chargerpb.Session{Id: 1, SampledAt: status.Clock}
+			status.Connectors = []*chargerpb.Connector{connector.CloneVT()}
+		}
+		f.runStations(time.Minute)
+		f.owner.HandleDetach(device.handle, device.route)
+		f.run(2 * time.Minute)
+		connector.Session, connector.EndedSessions = nil, []*chargerpb.Session{{Id: 1, EndedAt: cutOffAt + test.leftAtSeconds*1e6}}
+		if test.nextArrivalSeconds > 0 {
+			connector.Session = &chargerpb.Session{Id: 2, StartedAt: cutOffAt + test.nextArrivalSeconds*1e6}
+		}
+		device.changeStatus = func(status *chargerpb.Status) { status.Connectors = []*chargerpb.Connector{connector.CloneVT()} }
+		device.demand.MaxAmps = 0
+		f.runStations(time.Minute)
+		require.InDelta(t, test.expectedSeconds, f.getShortfall().PausedSeconds, 20, "%+v", test)
+	}
+}

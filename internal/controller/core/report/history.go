@@ -37,6 +37,8 @@ type ChargerSource interface {
 	// GetExcess returns how much the charger may draw above its target, and its wire.Blocker.Reason.
 	GetExcess(index int) (amps unit.Amps, reason string)
 	GetSupply(index int) Supply
+	// GetVacancy is as in accounting.Collector.
+	GetVacancy(index int) (start, end unit.Instant)
 }
 
 // History is what the owner adds to the store's cap history. It outlasts edits.

@@ -26,6 +26,8 @@ type shortfallCounter struct {
 	chargers  []shortfall
 	observed  time.Duration
 	sampledAt unit.StoreTime
+	// confirmedAt is sampledAt by the owner's clock.
+	confirmedAt unit.Instant
 
 	// isUnsaved is set until a committed write has carried the latest sample. That is the
 	// write with writeNumber, unless that is 0.
@@ -36,7 +38,39 @@ type shortfallCounter struct {
 
 type shortfall struct {
 	chargerID       string
-	paused, limited time.Duration
+	paused, limited stateDuration
+	// vacancyStart is that of the latest vacancy that has been subtracted.
+	vacancyStart unit.Instant
+}
+
+// stateDuration is the time that a vehicle has spent in one state.
+type stateDuration struct {
+	total time.Duration
+	// The samples from start to end are the latest that have followed each other in that state.
+	start, end unit.Instant
+}
+
+func (d *stateDuration) addSample(previousAt, now unit.Instant, elapsed time.Duration) {
+	if d.end != previousAt || d.total == 0 {
+		d.start = now.Add(-elapsed)
+	}
+	d.total, d.end = d.total+elapsed, now
+}
+
+func (d *stateDuration) subtractInterval(start, end unit.Instant) {
+	if start, end = max(start, d.start), min(end, d.end); start < end {
+		d.total, d.start = max(d.total-end.Sub(start), 0), end
+	}
+}
+
+// subtractVacancy corrects the samples that have had the last known vehicle of a cut-off charger. It takes
+// each vacancy only once, because the next vehicle may wait for current before it has a session.
+func (s *shortfall) subtractVacancy(start, end unit.Instant) {
+	if start != s.vacancyStart && start != unit.DistantPast && start < end {
+		s.vacancyStart = start
+		s.paused.subtractInterval(start, end)
+		s.limited.subtractInterval(start, end)
+	}
 }
 
 // sampleShortfalls counts each vehicle's present state for the time since the last sample.
@@ -52,17 +86,20 @@ func (h *History) sampleShortfalls(d *Depot) {
 		c.date, c.chargers, c.observed = date, nil, 0
 	}
 	c.observed, c.isUnsaved, c.writeNumber = c.observed+elapsed, true, 0
+	previousAt := c.confirmedAt
+	c.confirmedAt = d.Clock.GetConfirmedAt()
 	for index := range d.Layout.Chargers {
 		s := d.Chargers.GetSupply(index)
-		if !s.IsPaused && !s.IsLimited {
+		if !s.IsPaused && !s.IsLimited && (s.Handle >= len(c.chargers) || c.chargers[s.Handle].chargerID == "") {
 			continue
 		}
 		c.chargers = append(c.chargers, make([]shortfall, max(s.Handle+1-len(c.chargers), 0))...)
 		total := &c.chargers[s.Handle]
+		total.subtractVacancy(d.Chargers.GetVacancy(index))
 		if total.chargerID = d.Layout.Chargers[index].ID; s.IsPaused {
-			total.paused += elapsed
-		} else {
-			total.limited += elapsed
+			total.paused.addSample(previousAt, c.confirmedAt, elapsed)
+		} else if s.IsLimited {
+			total.limited.addSample(previousAt, c.confirmedAt, elapsed)
 		}
 	}
 }
@@ -78,7 +115,7 @@ func (c *shortfallCounter) buildTotals(storeTime unit.StoreTime, writeNumber uin
 	values := make([]wire.Shortfall, len(c.chargers))
 	for handle, total := range c.chargers {
 		value := &values[handle]
-		value.ChargerId, value.PausedSeconds, value.LimitedSeconds = total.chargerID, roundToSeconds(total.paused), roundToSeconds(total.limited)
+		value.ChargerId, value.PausedSeconds, value.LimitedSeconds = total.chargerID, roundToSeconds(total.paused.total), roundToSeconds(total.limited.total)
 		if value.PausedSeconds+value.LimitedSeconds > 0 {
 			list.Chargers = append(list.Chargers, value)
 		}
