@@ -148,7 +148,7 @@ var mutations = []mutation{
 		{writerFile, "max(a.ledger.GetBound(counter), a.policy.Caps[counter])", "a.policy.Caps[counter]"},
 	}},
 	{"S7 sum ceiling outlasts the distrust of a charger", []edit{
-		{enforcementFile, "\t\ta.ledger.RaiseBounds(counter, unit.Unlimited)\n", ""},
+		{enforcementFile, "\t\ta.raiseBound(counter, unit.Unlimited)\n", ""},
 	}},
 	{"S8 ceilings are not inherited", []edit{
 		{authorityFile, "Reservation{Profile: r.ceiling,", "Reservation{Profile: ledger.Profile{Steps: r.ceiling.Steps},"},

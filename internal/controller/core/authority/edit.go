@@ -41,6 +41,7 @@ func (a *Authority) Edit(now unit.Instant, edit Epoch) (next *Authority, previou
 	}
 	next.inheritBounds(edit.Update)
 	next.copyPresumedSums(a)
+	next.copyKnownSums(a, previousIndexes)
 	next.ledger.CopyPeaks(now, a.ledger)
 	// Frequent edits must not hide for how long a cap has been exceeded.
 	if next.updatePendingCaps(now); a.HasPendingCap() && next.HasPendingCap() {

@@ -24,6 +24,8 @@ type capState struct {
 	presumedSums layout.Counters
 	// presumedSince is the time of the first Advance with presumedSums, or unit.DistantFuture.
 	presumedSince unit.Instant
+	// knownSums is nil before the first edit. It bounds the sums by what this owner knew before the latest, and frees no current.
+	knownSums layout.Counters
 	// advancedAt is the confirmation of the latest Advance.
 	advancedAt unit.Instant
 	// hasVoidedBounds is set from voidBounds until TakeVoidedBounds.
@@ -152,7 +154,7 @@ func (s *capState) raisePresumedSum(counter int32, amps unit.Amps) {
 func (c *Charger) voidBounds() {
 	a := c.authority
 	for _, counter := range c.config.AllCounters {
-		a.ledger.RaiseBounds(counter, unit.Unlimited)
+		a.raiseBound(counter, unit.Unlimited)
 		a.caps.raisePresumedSum(counter, unit.Unlimited)
 	}
 	a.caps.raised, a.caps.hasVoidedBounds = append(a.caps.raised, c.config.AllCounters...), true
@@ -260,10 +262,11 @@ func (a *Authority) PresumesSums() bool {
 
 // GetLikelyBound returns the most that the chargers on a counter most likely draw. It may spare a vehicle its pause, and never frees current.
 func (a *Authority) GetLikelyBound(counter int32) unit.Amps {
+	amps := min(a.ledger.GetBound(counter), a.caps.getKnownSum(counter))
 	if a.caps.presumedSums == nil {
-		return a.ledger.GetBound(counter)
+		return amps
 	}
-	return min(a.ledger.GetBound(counter), a.caps.presumedSums[counter])
+	return min(amps, a.caps.presumedSums[counter])
 }
 
 // HasPendingCap reports whether any cap is not yet enforced.

@@ -159,7 +159,7 @@ func (c *Charger) Issue(now unit.Instant, grant ledger.Profile, anchoredAt unit.
 func (c *Charger) raiseBounds() {
 	a := c.authority
 	for _, counter := range c.config.Counters {
-		a.ledger.RaiseBounds(counter, a.policy.Caps[counter])
+		a.raiseBound(counter, a.policy.Caps[counter])
 	}
 	a.ledger.SetBound(a.layout.GetChargerCounter(c.index), unit.Unlimited)
 }
