@@ -50,7 +50,7 @@ type native struct {
 
 func newNative(progress Progress, now unit.Instant) *native {
 	n := &native{Progress: progress, startedAt: now}
-	n.lease.renewAt = unit.DistantFuture
+	n.lease.renewAt, n.samples.inheritedAmps = unit.DistantFuture, n.Authority.GetAccount().GetExposure()
 	if n.isFenceExpected = n.state != Silent; n.isFenceExpected {
 		n.depot.firstRenewals.expectedCount++
 		n.depot.firstRenewals.unfencedCount++

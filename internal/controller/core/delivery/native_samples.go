@@ -14,6 +14,9 @@ import (
 // rampDuration is how long after the settle time an earlier limit still explains a sample. It covers the lag of a meter.
 const rampDuration = 3 * time.Second
 
+// maxApplyDuration is the longest time, by its own clock, from a slow charger's receipt of a grant until its Status shows that limit.
+const maxApplyDuration = 12 * time.Second
+
 // nativeSamples dates a native charger's samples, and compares them with its limits.
 type nativeSamples struct {
 	// These are from the newest Status.
@@ -26,6 +29,11 @@ type nativeSamples struct {
 	sampledAt                 unit.Instant
 	// settling lasts for the settle time, and ramping for rampDuration more.
 	settling, ramping settlingLimit
+	// inheritedAmps is the stored ceiling of the predecessor's grants.
+	inheritedAmps unit.Amps
+	// While hasExcess is set, each sample from excessClock on has exceeded the reported limit.
+	hasExcess   bool
+	excessClock int64
 	// laterEpoch is the latest reported epoch above the owner's, which first arrived at laterEpochAt.
 	laterEpoch   unit.Epoch
 	laterEpochAt unit.Instant
@@ -40,7 +48,7 @@ func (n *native) readSample(now unit.Instant, status *chargerpb.Status, previous
 	// The first Status that an owner gets may be of any age, and so refutes nothing.
 	mayBeOld := s.bootID == 0 && !a.IsFenced()
 	if status.BootId != s.bootID {
-		s.hasSample, s.settling, s.ramping = false, settlingLimit{}, settlingLimit{latestAmps: config.MaxAmps}
+		s.hasSample, s.hasExcess, s.settling, s.ramping = false, false, settlingLimit{}, settlingLimit{latestAmps: config.MaxAmps}
 	}
 	s.bootID, s.clock, s.ramping.latestAmps = status.BootId, status.Clock, max(s.ramping.latestAmps, previousAmps)
 	n.updateSuspectedDraw(now, status, s.ramping.recordLimit(status, config.Settle+rampDuration), mayBeOld)
@@ -63,7 +71,20 @@ func (n *native) readSample(now unit.Instant, status *chargerpb.Status, previous
 	if sample.IsDated = a.IsFenced() || status.Clock > s.settledClock; sample.IsDated {
 		a.RecordDraw(now, vehicle.Measurement{Amps: sample.Amps}.ShowsDraw())
 	}
+	// Such a Status may be older than the end of the inherited lease, and from while the charger was applying an increase.
+	if isBrief := s.recordExcess(status.Clock, &sample); isBrief && !a.IsFenced() {
+		sample.FollowedAmps = max(sample.FollowedAmps, s.inheritedAmps)
+	}
 	return sample, true
+}
+
+// recordExcess reports whether sample is above its limit, and the samples have been for less than maxApplyDuration.
+func (s *nativeSamples) recordExcess(clock int64, sample *Sample) (isBrief bool) {
+	if !s.hasExcess {
+		s.excessClock = clock
+	}
+	s.hasExcess = vehicle.Measurement{Amps: sample.Amps}.Exceeds(sample.FollowedAmps)
+	return s.hasExcess && clock-s.excessClock < maxApplyDuration.Microseconds()
 }
 
 // mayFollowSuccessor reports whether status may be about grants of which this owner cannot know. A confirmation

@@ -55,3 +55,20 @@ func TestDelayedSampleFromBeforeTwoOwnCutsIsNoOverdraw(t *testing.T) {
 		require.Equal(t, isOverdrawing, f.getRecord(0).IsOverdrawing, "sample of %d A", sampleAmps)
 	}
 }
+
+// The charger was applying an increase to 13 A when its link stalled. Its messages reach a successor after the lease has ended.
+func TestDelayedSampleFromDuringAPredecessorsIncreaseIsNoOverdraw(t *testing.T) {
+	for sampleAmps, isOverdrawing := range map[int32]bool{13: false, 32: true} {
+		f := newFallbackFreeFixture(t, 13, 0, 32)
+		d, grant := f.devices["a"], f.getLatestGrant("a")
+		f.setCutOff("a", true)
+		f.takeOver()
+		f.run(time.Minute)
+		for index, amps := range []int32{0, sampleAmps, sampleAmps, sampleAmps} {
+			clock := grant.ExpiresAt - (time.Duration(20-5*index) * time.Second).Microseconds()
+			f.owner.HandleStatus(f.now, d.handle, d.route, &chargerpb.Status{BootId: grant.BootId, Clock: clock, Epoch: grant.Epoch, MeasuredAmps: &amps})
+			f.run(5 * time.Second)
+		}
+		require.Equal(t, isOverdrawing, f.getRecord(0).IsOverdrawing, "sample of %d A", sampleAmps)
+	}
+}
