@@ -139,7 +139,8 @@ func (m DemandModel) computeDemandUnder(scratch *allocator.Allocator, limits *po
 			continue
 		}
 		demand.AddVehicle(int32(vehicle.GetLowerAmps(depot.Chargers[index].MinAmps)), vehicle.EnergyWh)
-		if !m.IsFast[index] && usesReadings { // It may not use what a reading frees.
+		// A slow charger may not use what a reading frees. Presuming that after each takeover would stop vehicles in other depots.
+		if !m.IsFast[index] && !m.Loads[index].MayBeFast && usesReadings {
 			demand.LowestBudgetAmps = max(demand.LowestBudgetAmps, int32(fixedAmps)+demand.MinimumAmps)
 		}
 	}

@@ -39,8 +39,8 @@ type Load struct {
 	IsRunning bool
 	// FollowsLimits is set for an uncontrolled charger that answers, and that has neither refused nor exceeded its limit.
 	FollowsLimits bool
-	// LacksHeadroom is that of delivery.Progress.
-	LacksHeadroom bool
+	// These two are those of delivery.Progress.
+	LacksHeadroom, MayBeFast bool
 	// NeedsCuts is set if a circuit above the charger exceeds a cap, now or once a stale reading has ended.
 	NeedsCuts               bool
 	IsUnderPendingSafetyCap bool

@@ -169,8 +169,13 @@ func (p *Progress) getConfig() *layout.Charger {
 
 // IsFast reports whether the charger can follow grants that last a few seconds, as those under a reading do.
 func (p *Progress) IsFast() bool {
+	return !p.mayBeSlow && p.MayBeFast()
+}
+
+// MayBeFast is IsFast, except for a paused charger that has yet to show a new owner its speed.
+func (p *Progress) MayBeFast() bool {
 	config := p.getConfig()
-	return config.OCPP == nil && config.Settle == 0 && !p.mayBeSlow && p.usualAnswerTime <= p.depot.Config.AcknowledgementTimeout
+	return config.OCPP == nil && config.Settle == 0 && (!p.mayBeSlow || !p.IsSlow()) && p.usualAnswerTime <= p.depot.Config.AcknowledgementTimeout
 }
 
 // IsStoppedForDrain reports whether a draining charger whose exposure never falls has stopped as far as it can.

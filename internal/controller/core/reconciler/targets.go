@@ -193,6 +193,7 @@ func (r *Reconciler) appendLoads(loads []allocation.Load) []allocation.Load {
 	for index := range r.chargers {
 		c, account := &r.chargers[index], r.ledger.GetAccount(index)
 		l := allocation.Load{Condition: c.condition, ExposureAmps: account.GetSteppedExposure(), IsRunning: r.isRunning(index), LacksHeadroom: c.lacksHeadroom}
+		l.MayBeFast = c.progress.MayBeFast()
 		if l.NeedsCuts = slices.ContainsFunc(r.layout.Chargers[index].Counters, needsCuts); l.NeedsCuts {
 			l.IsUnderPendingSafetyCap = c.progress.Authority.IsUnderPendingSafetyCap() && !c.progress.Authority.LikelyFitsSafetyCaps() && !r.isWithinLeaseOverload(index)
 		}
