@@ -36,17 +36,23 @@ type fixture struct {
 }
 
 func newFixture(capacityAmps unit.Amps, members ...offline.Member) *fixture {
+	return newPhasedFixture(capacityAmps, slices.Repeat([]uint32{7}, len(members)), members...)
+}
+
+func newPhasedFixture(capacityAmps unit.Amps, phaseMasks []uint32, members ...offline.Member) *fixture {
 	depot := &wire.Depot{Circuits: []*wire.Circuit{{Id: "main", RatingAmps: 100_000}}}
 	for index := range members {
-		depot.Chargers = append(depot.Chargers, &wire.Charger{Id: fmt.Sprintf("%05d", index), Circuit: "main", MinAmps: 6, MaxAmps: 32, PhaseMask: 7})
+		depot.Chargers = append(depot.Chargers, &wire.Charger{Id: fmt.Sprintf("%05d", index), Circuit: "main", MinAmps: 6, MaxAmps: 32, PhaseMask: phaseMasks[index]})
 	}
 	compiled := layout.New(depot, nil)
 	f := &fixture{
 		Divider: offline.NewDivider(offline.Config{RaiseDelay: raiseDelay}, compiled), level: offline.NewLevel(compiled),
-		room: layout.Counters{100_000}, raiseTimes: make([][]time.Duration, len(members)),
+		room: compiled.NewCounters(), raiseTimes: make([][]time.Duration, len(members)),
 	}
 	copy(f.Members, members)
-	f.level.Capacity[0] = capacityAmps
+	for counter := range f.room {
+		f.level.Capacity[counter], f.room[counter] = capacityAmps, 100_000
+	}
 	return f
 }
 
@@ -107,6 +113,12 @@ func TestSmallShortfallRaisesNothing(t *testing.T) {
 	require.EqualValues(t, 1000, sumAmps(f.run(time.Minute)))
 	f.level.Capacity[0] = 1100
 	assert.GreaterOrEqual(t, sumAmps(f.run(time.Minute)), unit.Amps(1100*98/100))
+}
+
+func TestSurplusOnOnePhaseHidesNoShortfallOfAThreePhaseVehicle(t *testing.T) {
+	f := newPhasedFixture(24, []uint32{1, 2, 7}, vehicle, vehicle, vehicle)
+	copy(f.level.Shares, []unit.Amps{12, 14, 10})
+	assert.Equal(t, []unit.Amps{12, 12, 12}, f.run(time.Minute))
 }
 
 func TestVehiclesDoNotTakeTurnsWithEachEnergyStep(t *testing.T) {

@@ -2,6 +2,7 @@ package offline
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
@@ -83,7 +84,7 @@ func (d *Divider) raiseShares(now unit.Instant, storeTime unit.StoreTime, level 
 	for _, isFirstRound := range [...]bool{true, false} {
 		for _, index := range due {
 			isLarge := getGap(index)*largeRaiseDivisor >= level.dueAmps[index]
-			isNeeded := d.Members[index].Role == Plugged && r.shortfallAmps*100 > r.idealAmps*maxShortfallPercent
+			isNeeded := d.Members[index].Role == Plugged && (r.current.isLarge() || r.power.isLarge())
 			if getGap(index) > 0 && (isLarge || d.isRaised[index] || !isFirstRound && isNeeded) && r.raiseShare(index, level.dueAmps[index]) {
 				d.isRaised[index], level.dueAmps[index] = true, 0
 			}
@@ -130,8 +131,24 @@ type rebalancing struct {
 	level *Level
 	// surplus lists the members above their ideal, in the order in which they make room.
 	surplus []int
-	// shortfallAmps is what the vehicles' usable shares lack of idealAmps.
-	shortfallAmps, idealAmps int64
+	// current counts each vehicle once, and power once for each of its phases. In current, a
+	// surplus on one phase offsets what a three-phase vehicle lacks, although two phases stay unused.
+	current, power shortfall
+}
+
+// shortfall is what the vehicles' usable shares lack of the sum of their ideals.
+type shortfall struct {
+	missingAmps, idealAmps int64
+}
+
+func (s shortfall) isLarge() bool {
+	return s.missingAmps*100 > s.idealAmps*maxShortfallPercent
+}
+
+func (r *rebalancing) addShortfall(index int, missingAmps, idealAmps unit.Amps) {
+	phaseCount := int64(bits.OnesCount32(r.layout.Chargers[index].PhaseMask))
+	r.current = shortfall{r.current.missingAmps + int64(missingAmps), r.current.idealAmps + int64(idealAmps)}
+	r.power = shortfall{r.power.missingAmps + phaseCount*int64(missingAmps), r.power.idealAmps + phaseCount*int64(idealAmps)}
 }
 
 func (d *Divider) newRebalancing(level *Level) *rebalancing {
@@ -143,8 +160,7 @@ func (d *Divider) newRebalancing(level *Level) *rebalancing {
 			r.surplus = append(r.surplus, index)
 		}
 		if m.Role == Plugged {
-			r.idealAmps += int64(level.ideal[index])
-			r.shortfallAmps += int64(level.ideal[index] - min(level.Shares[index], m.MaxAmps))
+			r.addShortfall(index, level.ideal[index]-min(level.Shares[index], m.MaxAmps), level.ideal[index])
 		}
 	}
 	slices.SortStableFunc(r.surplus, func(a, b int) int {
@@ -176,6 +192,6 @@ func (r *rebalancing) setShare(index int, amps unit.Amps) {
 	m, previousAmps := &r.Members[index], r.level.Shares[index]
 	r.free.Add(&r.layout.Chargers[index], previousAmps-amps)
 	if r.level.Shares[index] = amps; m.Role == Plugged {
-		r.shortfallAmps += int64(min(previousAmps, m.MaxAmps) - min(amps, m.MaxAmps))
+		r.addShortfall(index, min(previousAmps, m.MaxAmps)-min(amps, m.MaxAmps), 0)
 	}
 }
