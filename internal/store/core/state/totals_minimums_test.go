@@ -53,3 +53,15 @@ func TestRisingBudgetKeepsTheVehiclesOfItsShare(t *testing.T) {
 	h.requireBudgets(18, 12)
 	assert.Zero(t, h.getBudget("south").KeptAmps)
 }
+
+// The worst-case base loads of 19 A and 12 A exceed the total of 30 A, so south's budget stays 1 A below its share.
+func TestBudgetBesideExcessiveBaseLoadsKeepsNoVehicles(t *testing.T) {
+	h, north, south := newTotalHarness(t), newDemand(19, 1), newDemand(12, 2)
+	north.LowestBudgetAmps, north.LowestEnergyStep, north.MinimumAmps, south.LowestBudgetAmps = 15, 1, 0, 12
+	for range 3 {
+		h.reportDemand("north", north, &wire.BudgetUsage{Version: h.getBudget("north").Version, HeldAmps: 19, FixedAmps: 19, MaxBaseLoadAmps: 19})
+		h.reportDemand("south", south, &wire.BudgetUsage{Version: h.getBudget("south").Version, HeldAmps: 12, FixedAmps: 12, MaxBaseLoadAmps: 12})
+	}
+	h.requireBudgets(0, 11)
+	assert.Zero(t, h.getBudget("south").KeptAmps)
+}

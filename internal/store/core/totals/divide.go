@@ -267,7 +267,9 @@ func (e *BudgetEntry) updateKeptAmps(fitsMinimums bool) (hasChanged bool) {
 		}
 		// A cap below the fixed current admits no vehicle, but a low reading would pass it on to one.
 		amps := e.claim.GetMinimumsCap()
-		if neededAmps := min(amps, e.claim.StageAmps[division.StageMinimum]); !fitsMinimums && neededAmps > budget.Amps && amps >= e.claim.StageAmps[division.StageFixed] {
+		// Beside confirmed fixed currents that exceed the total, the budget may never reach its share, so nothing would end the wait.
+		mayReachShare := !e.claim.IsOverloaded || e.claim.ExcusedShareAmps != nil
+		if neededAmps := min(amps, e.claim.StageAmps[division.StageMinimum]); mayReachShare && !fitsMinimums && neededAmps > budget.Amps && amps >= e.claim.StageAmps[division.StageFixed] {
 			keptAmps = neededAmps
 		}
 	}
