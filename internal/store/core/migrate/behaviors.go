@@ -131,6 +131,8 @@ const (
 	UnroundedMinimums = Behavior(Version5)
 	// ClosuresForgetBudgets pauses vehicles under a total for the unconfirmed ceilings of a closed site.
 	ClosuresForgetBudgets = Behavior(Version5)
+	// JoinsExtendGaps lets the gap of a depot that joins a total start with an edit of that total up to 1 s earlier.
+	JoinsExtendGaps = Behavior(Version5)
 	// NoKeptAmps tells an owner nothing of a share that its budget has yet to reach, unless all minimums fit.
 	NoKeptAmps = Behavior(Version5)
 	// OutagesOmitUnlimitedLoads records an outage with the present offline limit, whatever the site cannot lower.

@@ -133,3 +133,22 @@ func TestGapOfATotalOutlastsTheMergeOfItsVersion(t *testing.T) {
 
 	require.Equal(t, before, h.formatTimeline("south", filter))
 }
+
+func TestGapOfAJoiningDepotDoesNotStartWithAnEarlierEdit(t *testing.T) {
+	h, total := newFleetHarness(t), newTotal(40)
+	total.Scope = &wire.Scope{Labels: map[string]string{"site": "north"}}
+	h.requireSaved(newRuleWrite("utility", "feeder", total))
+	h.reportEnforced("north", 64)
+	h.saveTotalEvery(500*time.Millisecond, 1, total, "north", "south")
+	filter := &wire.CapHistoryFilter{RuleId: "feeder", DepotId: "north", From: h.now.Add(-500 * time.Millisecond).UnixMicro()}
+	joinedAt, south := h.now.UnixMicro(), newDepot("south", "s1")
+	south.Labels = total.Scope.Labels
+	h.putDepots(south)
+	h.observeFor(2*time.Second, "north", "south")
+
+	intervals, err := caphistory.BuildTimeline(filter, h.readHistory("viewer", filter).CapHistory.Records, h.now.UnixMicro())
+	require.NoError(t, err)
+	last := intervals[len(intervals)-1]
+	require.Equal(t, wire.CapGap_CAUSE_UNCONFIRMED_LIMITS, last.Gap.GetCause())
+	require.GreaterOrEqual(t, last.Start, joinedAt)
+}

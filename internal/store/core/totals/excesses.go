@@ -35,7 +35,7 @@ func (v *Divider) recordTotalExcesses() {
 		if measured == nil && isEstimate && slices.ContainsFunc(total.Budgets, v.isLoadUnknown) {
 			measured = &wire.TotalExcess{}
 		}
-		if v.Host.GetCapRecorder().RecordTotal(total.Rule, caplog.TotalMeasurement{Excess: measured, IsEstimate: isEstimate, FollowsRise: len(total.Intervals) > 1}) {
+		if v.Host.GetCapRecorder().RecordTotal(total.Rule, caplog.TotalMeasurement{Excess: measured, IsEstimate: isEstimate, FollowsRise: len(total.Intervals) > 1 || total.continuesVersion}) {
 			v.Table.scheduleDivision()
 		}
 	}

@@ -38,6 +38,8 @@ type Total struct {
 	Budgets []*wire.Budget
 	// Intervals is as in a wire.StoredTotal.
 	Intervals []*wire.DivisionInterval
+	// continuesVersion is set if a rebuild has changed only the depots. It matters only to the division in the same entry, and is not stored.
+	continuesVersion bool
 }
 
 func (t *Table) findTotal(ruleID string) *Total {
@@ -154,6 +156,7 @@ func (v *Divider) BuildTotals(totalRules []*wire.Rule) (list []*Total) {
 // A budget that the owner has yet to get has the version 0.
 func (v *Divider) buildTotal(rule *wire.Rule, previous *Total, depots []*fleet.Depot) *Total {
 	built, schedule := &Total{Rule: rule}, rule.GetSchedule()
+	built.continuesVersion = previous != nil && rule.Version == previous.Rule.Version && !v.Fleet.IsReplaying(migrate.JoinsExtendGaps)
 	for _, depot := range depots {
 		old := previous.FindBudget(depot.ID)
 		isActive := v.Rules.Clock.IsActive(schedule, v.Rules.GetUTCOffset(depot))
@@ -168,7 +171,9 @@ func (v *Divider) buildTotal(rule *wire.Rule, previous *Total, depots []*fleet.D
 		} else if old != nil && depot.Delegation != nil && !v.Fleet.IsReplaying(migrate.ReachableOfflineSites) {
 			budget = v.renewSiteBudget(depot, old, previous.Rule, rule, isActive)
 		}
-		budget.IsScheduled = !isActive
+		if budget.IsScheduled = !isActive; old.GetIsScheduled() && isActive {
+			built.continuesVersion = false
+		}
 		if old != nil && rule.Version != previous.Rule.Version {
 			budget.Version, budget.HeldInBackup, budget.ClosedSiteAmps = 0, false, nil
 		}
@@ -329,6 +334,6 @@ func (t *Table) Encode() *wire.StoredTotals {
 func (v *Divider) RestoreTotals(stored *wire.StoredTotals) {
 	v.Table = Table{dividedMicros: stored.GetDividedUnixMicros(), dueMicros: stored.GetDueUnixMicros()}
 	for _, entry := range stored.GetTotals() {
-		v.Table.List = append(v.Table.List, &Total{v.Rules.Set.GetRule(entry.RuleId), entry.Budgets, entry.Intervals})
+		v.Table.List = append(v.Table.List, &Total{Rule: v.Rules.Set.GetRule(entry.RuleId), Budgets: entry.Budgets, Intervals: entry.Intervals})
 	}
 }
