@@ -219,6 +219,19 @@ func TestSessionOfUnderASecondAtZeroAwaitsNoResume(t *testing.T) {
 	})
 }
 
+// The connection has seen no Occupied, so the status alone could be of another connector of the EVSE.
+func TestDepartureAtZeroWithoutACSMSAwaitsNoResume(t *testing.T) {
+	for chargingState, expected := range map[string]chargerpb.OcppDemand{"Idle": chargerpb.OcppDemand_OCPP_DEMAND_NONE, "EVConnected": chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM} {
+		h := newHarness(t, codec.Version201)
+		h.sendGrant(0, 0)
+		h.advance(20 * time.Second)
+		h.receive(`[2,"start","TransactionEvent",{"eventType":"Started","evse":{"id":1},"transactionInfo":{"transactionId":"1","chargingState":"Charging"}}]`)
+		h.reportStatus("", "Available")
+		h.receive(`[2,"end","TransactionEvent",{"eventType":"Ended","evse":{"id":1},"transactionInfo":{"transactionId":"1","chargingState":%q,"stoppedReason":"EVDisconnected"}}]`, chargingState)
+		require.Equal(t, expected, h.status.Ocpp.Demand, chargingState)
+	}
+}
+
 func TestOldEndBehindAVacancyEndsTheDemandOfItsLateStart(t *testing.T) {
 	h := newScriptedHarness(t, codec.Version201)
 	startedAt := h.now

@@ -290,7 +290,7 @@ func (s *Station) endTransaction(now time.Time, c *Connector, end Message) {
 	case c.State == StateUnavailable && t.IsStoppedByGateway():
 		s.apply(now, c, eventEndByLimit)
 		return
-	case is16 && c.Status == StateUnavailable, t.endReason == "EVDisconnected" && c.reportsNoVehicle() && s.config.HasCSMS:
+	case is16 && c.Status == StateUnavailable, t.endReason == "EVDisconnected" && c.reportsNoVehicle() && (s.config.HasCSMS || end.TransactionInfo.ChargingState == "Idle"):
 		// In the latter case, the start of a session of under a second has passed for that of the next vehicle.
 		s.apply(now, c, eventOtherEnd)
 		s.recordVacancy(now, c, c.Status, end.OccurredAt)
