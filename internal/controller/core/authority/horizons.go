@@ -92,6 +92,7 @@ func (c *Charger) updateHorizonSums() {
 		for _, counter := range c.config.AllCounters {
 			h.sums[counter] += addedAmps
 		}
+		a.writer.hasFreedHeadroom = a.writer.hasFreedHeadroom || addedAmps < 0
 	}
 }
 

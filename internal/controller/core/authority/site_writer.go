@@ -32,9 +32,11 @@ func (a *Authority) CommitLocally(now unit.Instant, unblocked *layout.ChargerLis
 		c.queueSiteRecord()
 		c.deferHoldWrite(now)
 	}
-	if w.urgent.Clear(); hasChanged {
+	// The end of a grant whose steps a jump has delayed frees headroom, and changes no ceiling.
+	if w.urgent.Clear(); hasChanged || w.hasFreedHeadroom {
 		w.releaseAwaitingHeadroom(unblocked)
 	}
+	w.hasFreedHeadroom = false
 }
 
 // recordOwnCeiling makes the charger's own ceiling the one that the future caps count. Until its delegation is

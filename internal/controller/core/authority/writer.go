@@ -29,6 +29,8 @@ type writer struct {
 	flushAt          unit.Instant
 	// awaitingHeadroom lists the chargers with a step ceiling below their target.
 	awaitingHeadroom layout.ChargerList
+	// hasFreedHeadroom is set if a sum of a horizon has fallen since the latest CommitLocally.
+	hasFreedHeadroom bool
 	// awaitingMinimum lists those whose vehicles could not charge under such a ceiling, the longest-waiting first.
 	awaitingMinimum []int
 
