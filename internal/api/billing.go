@@ -60,10 +60,17 @@ type BillingPageParameters struct {
 	Limit   uint32 `query:"limit" default:"100" minimum:"1" maximum:"1000" doc:"The most items on the page. Large payloads end it sooner"`
 }
 
+// newBillingCaller adds a revision, because the record store's leader checks the token in its own control state, which may be behind.
+func (s *server) newBillingCaller(verified *wire.Token) *wire.Caller {
+	caller := verified.NewCaller()
+	caller.VerifiedRevision = s.directory.getLatest().entries.GetRevision()
+	return caller
+}
+
 // queryBilling also returns the cursor of the next page, which is a sequence, a colon and a charger id, or "".
 func (s *server) queryBilling(ctx context.Context, caller *wire.Token, kind wire.BillingQuery_Kind, input *BillingPageParameters) (*wire.BillingPage, string, error) {
 	endDecoding(ctx)
-	query := &wire.BillingQuery{Kind: kind, Caller: caller.NewCaller(), ChargerId: input.Charger, Limit: input.Limit}
+	query := &wire.BillingQuery{Kind: kind, Caller: s.newBillingCaller(caller), ChargerId: input.Charger, Limit: input.Limit}
 	if input.After != "" {
 		sequenceText, chargerID, hasColon := strings.Cut(input.After, ":")
 		sequence, err := strconv.ParseUint(sequenceText, 10, 64)
@@ -174,7 +181,7 @@ func (s *server) changeBilling(ctx context.Context, caller *wire.Token, input *b
 		return nil, err
 	}
 	endDecoding(ctx)
-	change.Caller = caller.NewCaller()
+	change.Caller = s.newBillingCaller(caller)
 	result, err := s.store.ChangeBilling(ctx, request.Charger, change)
 	if err != nil {
 		return nil, convertRecordError(err, http.StatusGatewayTimeout)

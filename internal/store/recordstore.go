@@ -107,12 +107,25 @@ func (c recordControl) AuthorizeAdmin(ctx context.Context, caller *wire.Caller) 
 	pollUntil(ctx, newTokenTimeout, func() bool {
 		if err = c.replica.CheckReady(); err != nil {
 			err = fmt.Errorf("%w: %w", records.ErrControlUnavailable, err)
-		} else if refusal, _ := c.machine.checkCaller(caller, (*state.State).AuthorizeMembershipChange); refusal != nil {
-			err = fmt.Errorf("token %s: %s", refusal.Value, refusal.Message)
+		} else {
+			err = readState(c.machine, func(applied *state.State) error { return checkAdmin(applied, caller) })
 		}
 		return err == nil
 	})
 	return err
+}
+
+// checkAdmin returns records.ErrControlUnavailable instead of a refusal if applied may lack the token's creation.
+func checkAdmin(applied *state.State, caller *wire.Caller) error {
+	refusal := applied.AuthorizeMembershipChange(caller)
+	switch {
+	case refusal == nil:
+		return nil
+	case applied.GetRevision() < caller.GetVerifiedRevision():
+		return fmt.Errorf("%w: the record store's leader has revision %d, and token %s needs revision %d",
+			records.ErrControlUnavailable, applied.GetRevision(), caller.GetTokenId(), caller.GetVerifiedRevision())
+	}
+	return fmt.Errorf("token %s: %s", refusal.Value, refusal.Message)
 }
 
 // pollUntil returns false if isDone has not held within timeout.

@@ -167,6 +167,21 @@ func TestFinalizationIsRefusedRightAfterAMemberHasStopped(t *testing.T) {
 	assert.Error(t, finalize())
 }
 
+func TestRecordStoreRefusesNoTokenFromALaterRevision(t *testing.T) {
+	c := newCluster(t, 1)
+	gateway, api := c.newRecordClient(pki.RoleGateway, "gateway-1"), c.newRecordClient(pki.RoleAPI, "api-2")
+	c.appendBill(gateway, "first")
+	queryBilling := func(tokenID string, verifiedRevision uint64) error {
+		caller := &wire.Caller{TokenId: tokenID, VerifiedRevision: verifiedRevision}
+		_, err := api.QueryBilling(t.Context(), &wire.BillingQuery{Kind: wire.BillingQuery_KIND_PENDING, Limit: 1, Caller: caller})
+		return err
+	}
+	const laterRevision = 1 << 40
+	require.ErrorIs(t, queryBilling("new", laterRevision), recordclient.ErrUnavailable)
+	require.ErrorIs(t, queryBilling("revoked", 1), recordclient.ErrDenied)
+	require.NoError(t, queryBilling("admin", laterRevision))
+}
+
 func TestRecordStoreChecksRolesAndTokens(t *testing.T) {
 	c := newCluster(t, 1)
 	gateway, api := c.newRecordClient(pki.RoleGateway, "gateway-1"), c.newRecordClient(pki.RoleAPI, "api-2")

@@ -1208,6 +1208,8 @@ type Caller struct {
 	TokenId string                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	// The first 8 bytes of secret_sha256. They distinguish the token from a later one with its id.
 	TokenFingerprint uint64 `protobuf:"fixed64,2,opt,name=token_fingerprint,json=tokenFingerprint,proto3" json:"token_fingerprint,omitempty"`
+	// For the record store: at least the revision at which the api node has verified the token, or 0. A store below it cannot refuse the token.
+	VerifiedRevision uint64 `protobuf:"varint,3,opt,name=verified_revision,json=verifiedRevision,proto3" json:"verified_revision,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1252,6 +1254,13 @@ func (x *Caller) GetTokenId() string {
 func (x *Caller) GetTokenFingerprint() uint64 {
 	if x != nil {
 		return x.TokenFingerprint
+	}
+	return 0
+}
+
+func (x *Caller) GetVerifiedRevision() uint64 {
+	if x != nil {
+		return x.VerifiedRevision
 	}
 	return 0
 }
@@ -3500,10 +3509,11 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x14provider_lead_micros\x18\xc8\x01 \x01(\x03R\x12providerLeadMicros\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"P\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"}\n" +
 	"\x06Caller\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12+\n" +
-	"\x11token_fingerprint\x18\x02 \x01(\x06R\x10tokenFingerprint\"\xdd\x03\n" +
+	"\x11token_fingerprint\x18\x02 \x01(\x06R\x10tokenFingerprint\x12+\n" +
+	"\x11verified_revision\x18\x03 \x01(\x04R\x10verifiedRevision\"\xdd\x03\n" +
 	"\vWriteResult\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
 	"\x10kept_charger_ids\x18\xbe\x01 \x03(\tR\x0ekeptChargerIds\x123\n" +

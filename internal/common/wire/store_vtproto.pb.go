@@ -464,6 +464,7 @@ func (m *Caller) CloneVT() *Caller {
 	r := new(Caller)
 	r.TokenId = m.TokenId
 	r.TokenFingerprint = m.TokenFingerprint
+	r.VerifiedRevision = m.VerifiedRevision
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1993,6 +1994,9 @@ func (this *Caller) EqualVT(that *Caller) bool {
 		return false
 	}
 	if this.TokenFingerprint != that.TokenFingerprint {
+		return false
+	}
+	if this.VerifiedRevision != that.VerifiedRevision {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4442,6 +4446,11 @@ func (m *Caller) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.VerifiedRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VerifiedRevision))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.TokenFingerprint != 0 {
 		i -= 8
@@ -7045,6 +7054,9 @@ func (m *Caller) SizeVT() (n int) {
 	}
 	if m.TokenFingerprint != 0 {
 		n += 9
+	}
+	if m.VerifiedRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.VerifiedRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10637,6 +10649,25 @@ func (m *Caller) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TokenFingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VerifiedRevision", wireType)
+			}
+			m.VerifiedRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VerifiedRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
