@@ -1,6 +1,7 @@
 package energy
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 // A site node's spool arrives after the report of the controller that has taken over.
@@ -30,6 +32,27 @@ func TestUnidentifiedSessionOfAnEarlierOwnerCountsAfterALaterOne(t *testing.T) {
 	assert.Greater(t, sessions[1].Start, getMicros(18))
 	assert.False(t, sessions[1].HasEnded)
 	assert.EqualValues(t, 6, f.readPage(&wire.EnergyQuery{Kind: wire.EnergyQuery_KIND_INTERVALS, DepotId: "north"}).Intervals[0].BaseLoadSeconds)
+}
+
+func TestUnidentifiedSessionCountsAfterManyOwnerChanges(t *testing.T) {
+	countEnergyWh := func(changeCount int) int64 {
+		f := newFixture(t)
+		f.sendReadings(2, newUnidentifiedReading(1, 0), newUnidentifiedReading(2, 300))
+		delayed := f.buildReport(9, markEnded(newUnidentifiedReading(8, 2500)))
+		for index := range changeCount {
+			f.template.Epoch++
+			f.sendReadings(20+index, newUnidentifiedReading(20+index, 100))
+		}
+		f.applyReport(delayed)
+		return f.sumIntervalWh()
+	}
+	const expectedWh = 2600
+	require.EqualValues(t, expectedWh, countEnergyWh(maxHandoverCount))
+	var failure error
+	if actualWh := countEnergyWh(maxHandoverCount + 1); actualWh != expectedWh {
+		failure = fmt.Errorf("expected %d Wh, got %d Wh", expectedWh, actualWh)
+	}
+	knownbug.ExpectFailure(t, t.Name(), "got 400 Wh", failure)
 }
 
 func TestLateReadingsOfTheSuccessorsSessionAddNothing(t *testing.T) {

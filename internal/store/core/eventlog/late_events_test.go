@@ -3,6 +3,7 @@ package eventlog
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/reportorder"
 	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
@@ -91,6 +93,29 @@ func TestLateEndFollowsItsStartInAnEarlierReport(t *testing.T) {
 	require.Len(t, events, 1)
 	require.Len(t, events[0].LateEvents, 1)
 	assert.Equal(t, []string{"", "van-1"}, []string{events[0].LateEvents[0].State, events[0].LateEvents[0].VehicleId})
+}
+
+func TestLateEventIsLoggedAfterManyOwnerChanges(t *testing.T) {
+	listLateEvents := func(changeCount int) []string {
+		f := newFixture(t)
+		f.sendStates(newPlug("a", "plugged", 1, "van-1"))
+		formerReport := f.report.CloneVT()
+		for range changeCount {
+			f.report.Epoch++
+			f.sendStates(newPlug("a", "plugged", 1, "van-1"))
+		}
+		f.takeEvents()
+		f.report = formerReport
+		f.sendStates(newPlug("b", "plugged", 1, "van-2"))
+		return f.takeEvents()
+	}
+	expected := []string{"b >plugged van-2"}
+	require.Equal(t, expected, listLateEvents(reportorder.MaxFormerEpochCount))
+	var failure error
+	if actual := listLateEvents(reportorder.MaxFormerEpochCount + 1); !slices.Equal(actual, expected) {
+		failure = fmt.Errorf("expected the events %v, got %v", expected, actual)
+	}
+	knownbug.ExpectFailure(t, t.Name(), "got [gap]", failure)
 }
 
 func TestLateEventsCountTowardsAPage(t *testing.T) {
