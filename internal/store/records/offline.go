@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/veltra-depots/ampgrant/internal/common/pebbleguard"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -81,20 +82,28 @@ func Import(clusterID string, members []Member, provenance Provenance, export io
 	if err != nil {
 		return nil, err
 	}
+	// Each member takes about 25 fsyncs, and the leases run out meanwhile.
+	var group errgroup.Group
 	for index, member := range members {
-		groupPath := buildGroupPath(member.DataDirectory, groupID)
-		if index > 0 {
-			err = copyDatabaseFiles(buildDatabasePath(firstPath, position.EntryCount), buildDatabasePath(groupPath, position.EntryCount))
-		}
-		if err == nil {
-			err = writeProvenance(groupPath, provenance)
-		}
-		if err == nil {
-			err = replica.Bootstrap(groupPath, member.Name, groupID, addresses, func(output io.Writer) error { return writeSnapshot(output, position) })
-		}
-		if err := cmp.Or(err, pebbleguard.SyncDirectory(vfs.Default, member.DataDirectory)); err != nil {
-			return nil, fmt.Errorf("create the record store in %s: %w", groupPath, err)
-		}
+		group.Go(func() (err error) {
+			groupPath := buildGroupPath(member.DataDirectory, groupID)
+			if index > 0 {
+				err = copyDatabaseFiles(buildDatabasePath(firstPath, position.EntryCount), buildDatabasePath(groupPath, position.EntryCount))
+			}
+			if err == nil {
+				err = writeProvenance(groupPath, provenance)
+			}
+			if err == nil {
+				err = replica.Bootstrap(groupPath, member.Name, groupID, addresses, func(output io.Writer) error { return writeSnapshot(output, position) })
+			}
+			if err := cmp.Or(err, pebbleguard.SyncDirectory(vfs.Default, member.DataDirectory)); err != nil {
+				return fmt.Errorf("create the record store in %s: %w", groupPath, err)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
 	}
 	return &wire.RecordGroup{Id: groupID, IsEstablished: true, LossStartUnixMicros: provenance.LossStartUnixMicros}, nil
 }

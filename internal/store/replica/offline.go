@@ -8,8 +8,10 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/veltra-depots/ampgrant/internal/store/replica/consensus"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/disk"
@@ -134,15 +136,29 @@ func ReplaceCluster(dataDirectories map[string]string, clusterID string, members
 	for _, name := range names {
 		paths = append(paths, dataDirectories[name])
 	}
+	var serializerMutex sync.Mutex
+	serializeExclusively := func(output io.Writer) error {
+		serializerMutex.Lock()
+		defer serializerMutex.Unlock()
+		return serializeState(output)
+	}
 	err = withDirectories(paths, nil, func(directories []*disk.Directory) error {
+		// Each directory takes about 15 fsyncs, and the leases run out meanwhile.
+		var group errgroup.Group
 		for index, directory := range directories {
-			err := Bootstrap(directory.GetStagingPath(), names[index], clusterID, members, serializeState)
-			if err == nil {
-				err = directory.StartReplacement()
-			}
-			if err != nil {
-				return fmt.Errorf("create the new state in %s: %w; every directory keeps its previous state", paths[index], err)
-			}
+			group.Go(func() error {
+				err := Bootstrap(directory.GetStagingPath(), names[index], clusterID, members, serializeExclusively)
+				if err == nil {
+					err = directory.StartReplacement()
+				}
+				if err != nil {
+					return fmt.Errorf("create the new state in %s: %w; every directory keeps its previous state", paths[index], err)
+				}
+				return nil
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return err
 		}
 		for index, directory := range directories {
 			archivePath, err := directory.CommitReplacement()

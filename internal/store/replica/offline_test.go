@@ -2,8 +2,11 @@ package replica
 
 import (
 	"io"
+	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -41,4 +44,21 @@ func TestInterruptedReplacementKeepsThePreviousCluster(t *testing.T) {
 	require.NoError(t, directory.StartReplacement())
 	require.NoError(t, directory.Close())
 	checkDirectories("a kill")
+}
+
+func TestReplacementPreparesAllDirectoriesConcurrently(t *testing.T) {
+	paths, members := map[string]string{"a": t.TempDir(), "b": t.TempDir()}, map[string]string{"a": "a:1", "b": "b:1"}
+	waitForAllSnapshotFiles := sync.OnceFunc(func() {
+		for _, path := range paths {
+			assert.Eventually(t, func() bool {
+				files, _ := filepath.Glob(filepath.Join(path, "raft.staging", "raft", "temporary-*"))
+				return len(files) > 0
+			}, time.Minute, time.Millisecond, "no snapshot is started in %s", path)
+		}
+	})
+	_, err := ReplaceCluster(paths, "next", members, func(output io.Writer) error {
+		waitForAllSnapshotFiles()
+		return (&listMachine{}).Snapshot()(output)
+	})
+	require.NoError(t, err)
 }
