@@ -197,13 +197,27 @@ func TestInputIsUnreadUntilTheReceiverTakesIt(t *testing.T) {
 
 func TestAFlushThatMustNotBlockKeepsToTheWindow(t *testing.T) {
 	local, _ := connectToPeer(t)
-	local.socket.window = Window{Measure: func() (Delivery, bool) { return Delivery{OutstandingBytes: 1 << 20}, true }}
+	local.socket.window = Window{Measure: func() (Delivery, bool) { return Delivery{OutstandingBytes: serverMarginBytes}, true }}
 	_, err := local.socket.Write([]byte("entry"))
 	require.NoError(t, err)
-	for _, isBypassed := range []bool{false, true} {
-		local.socket.bypassesWindow.Store(isBypassed)
+	for _, isWidened := range []bool{false, true} {
+		WidenWindow(local.ctx, isWidened)
 		isEmpty, err := local.socket.flush(false)
 		require.NoError(t, err)
-		require.Equal(t, isBypassed, isEmpty)
+		require.Equal(t, isWidened, isEmpty)
 	}
+}
+
+func TestAWidenedWindowBoundsALargeMessage(t *testing.T) {
+	local, _ := connectToPeer(t)
+	const messageBytes = 1 << 20
+	countSentBytes := func() int { return messageBytes - int(local.socket.unsentBytes.Load()) }
+	local.socket.window = Window{Measure: func() (Delivery, bool) { return Delivery{OutstandingBytes: countSentBytes()}, true }}
+	WidenWindow(local.ctx, true)
+	_, err := local.socket.Write(make([]byte, messageBytes))
+	require.NoError(t, err)
+	_, err = local.socket.flush(false)
+	require.NoError(t, err)
+	require.Greater(t, countSentBytes(), serverMarginBytes)
+	require.LessOrEqual(t, countSentBytes(), serverMarginBytes+urgentRoomBytes)
 }

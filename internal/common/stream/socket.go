@@ -58,10 +58,10 @@ type Socket struct {
 	unsent []byte
 	// unsentBytes is the length of unsent, for readers that must not wait for a flush.
 	unsentBytes atomic.Int64
-	// window applies to each flush, unless bypassesWindow is set.
-	window         Window
-	bypassesWindow atomic.Bool
-	pacesCalls     atomic.Bool
+	// window applies to each flush.
+	window          Window
+	isWindowWidened atomic.Bool
+	pacesCalls      atomic.Bool
 }
 
 // NewSocket wraps a *net.TCPConn before its TLS handshake.
@@ -181,19 +181,18 @@ func (s *Socket) Write(data []byte) (int, error) {
 func (s *Socket) flush(mayBlock bool) (isEmpty bool, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.window.extraBytes = 0; s.isWindowWidened.Load() {
+		s.window.extraBytes = urgentRoomBytes
+	}
 	rest := s.unsent
 	pollErr := s.raw.Write(func(descriptor uintptr) (isDone bool) {
 		for err = nil; err == nil && len(rest) > 0; {
 			sentBytes := len(rest)
-			switch {
-			case s.bypassesWindow.Load():
-			case mayBlock:
+			if mayBlock {
 				sentBytes = min(sentBytes, s.waitForRoomLocked())
-			default:
-				if sentBytes = min(sentBytes, s.window.GetRoom(false)); sentBytes == 0 {
-					err = syscall.EAGAIN
-					return true
-				}
+			} else if sentBytes = min(sentBytes, s.window.GetRoom(false)); sentBytes == 0 {
+				err = syscall.EAGAIN
+				return true
 			}
 			sentBytes, err = socket.Write(int(descriptor), rest[:sentBytes])
 			s.window.ChargeBytes(sentBytes)

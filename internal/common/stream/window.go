@@ -13,6 +13,9 @@ const (
 	queueDelay = 80 * time.Millisecond
 	// The margin lets a window grow. It is TCP's initial window between servers, and 60 ms of minBytesPerSecond for a site.
 	serverMarginBytes, siteMarginBytes = 14 << 10, 2 << 10
+	// urgentRoomBytes widen the window for data that a commit may wait for. They are 65 ms of 4 Mbit/s, and twice
+	// the congestion window at 70 ms and 1% loss.
+	urgentRoomBytes = 32 << 10
 	// minBytesPerSecond, or 256 kbit/s, is assumed of a link that has delivered less, for up to serverMarginBytes.
 	minBytesPerSecond = 32_000
 	// minRoomBytes keeps the headers of a packet small beside its data.
@@ -47,6 +50,8 @@ type Window struct {
 	samples   []deliverySample
 	roomBytes int
 	roundTrip time.Duration
+	// extraBytes is added to the room.
+	extraBytes int
 }
 
 // NewWindow takes the context of a stream.
@@ -70,7 +75,7 @@ func (w *Window) GetRoom(usesReserve bool) int {
 	if w.Measure == nil {
 		return Unlimited
 	}
-	if count := len(w.samples); count == 0 || w.roomBytes < w.getMarginBytes() || time.Since(w.samples[count-1].measuredAt) > maxMeasurementAge {
+	if count := len(w.samples); count == 0 || w.roomBytes+w.extraBytes < w.getMarginBytes() || time.Since(w.samples[count-1].measuredAt) > maxMeasurementAge {
 		delivery, isDistant := w.Measure()
 		if !isDistant {
 			w.samples = nil
@@ -78,7 +83,7 @@ func (w *Window) GetRoom(usesReserve bool) int {
 		}
 		w.recordDelivery(delivery, time.Now())
 	}
-	roomBytes := w.roomBytes
+	roomBytes := w.roomBytes + w.extraBytes
 	if usesReserve {
 		roomBytes += w.getMarginBytes()
 	}
@@ -135,10 +140,10 @@ func PaceServerLink(ctx context.Context) {
 	setWindow(ctx, false)
 }
 
-// BypassWindow exempts a paced stream from its Window until the next call. It does not wait for a Send.
-func BypassWindow(ctx context.Context, isBypassed bool) {
+// WidenWindow adds urgentRoomBytes to the Window of a paced stream until the next call. It does not wait for a Send.
+func WidenWindow(ctx context.Context, isWidened bool) {
 	if c, exists := ctx.Value(connectionKey{}).(*connection); exists {
-		c.socket.bypassesWindow.Store(isBypassed)
+		c.socket.isWindowWidened.Store(isWidened)
 	}
 }
 
