@@ -13,7 +13,7 @@ const (
 	queueDelay = 80 * time.Millisecond
 	// The margin lets a window grow. It is TCP's initial window between servers, and 60 ms of minBytesPerSecond for a site.
 	serverMarginBytes, siteMarginBytes = 14 << 10, 2 << 10
-	// urgentRoomBytes widen the window for data that a commit may wait for. They are 65 ms of 4 Mbit/s, and twice
+	// urgentRoomBytes widen the window for data that a safety write may wait for. They are 65 ms of 4 Mbit/s, and twice
 	// the congestion window at 70 ms and 1% loss.
 	urgentRoomBytes = 32 << 10
 	// minBytesPerSecond, or 256 kbit/s, is assumed of a link that has delivered less, for up to serverMarginBytes.

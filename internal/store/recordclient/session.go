@@ -87,6 +87,9 @@ func (s *session) openStream(streamNumber uint64) (err error) {
 	}
 	if s.node.Credentials.Role == pki.RoleSite {
 		stream.PaceUplink(s.stream.Context())
+	} else {
+		// A batch of facts or of reports would fill the queue that the safety writes from this zone share.
+		stream.PaceServerLink(s.stream.Context())
 	}
 	if err := s.stream.Send(&wire.RecordRequests{ClientId: s.clientID, StreamNumber: streamNumber}); err != nil {
 		return err

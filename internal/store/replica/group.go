@@ -24,6 +24,8 @@ type Group struct {
 	// IsDiskFull decides when a leader hands over to a member with room. If it is nil, the replica keeps
 	// the disk space of its next snapshot allocated, and the disk is full without room beside that.
 	IsDiskFull func() bool
+	// HasSafetyWrites widens the window for the entries that a commit may wait for.
+	HasSafetyWrites bool
 	// PaceReceiver, if set, follows each envelope of sizeBytes from a peer. The peer's stream is not read until it returns.
 	PaceReceiver func(ctx context.Context, sizeBytes int)
 	// PrepareSnapshot, if set, gets the state in each snapshot from a peer before that is stored, on any goroutine. An
@@ -32,7 +34,7 @@ type Group struct {
 }
 
 func newControlGroup(localNode *node.Node) *Group {
-	return &Group{Name: "store", MetricPrefix: "ampgrant_store_", Dial: localNode.Dial, NewClient: raftrpc.NewRaftClient}
+	return &Group{Name: "store", MetricPrefix: "ampgrant_store_", Dial: localNode.Dial, NewClient: raftrpc.NewRaftClient, HasSafetyWrites: true}
 }
 
 // GetService returns the peer service, for a group that cannot use Register because its replica is replaced at run time.

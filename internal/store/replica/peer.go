@@ -173,7 +173,7 @@ func (p *peerLink) streamMessages() error {
 	p.sender.Store(stream.NewSender(messages, func() *replicapb.Envelope {
 		envelope, isCatchUp := p.takeEnvelope(&buffer)
 		if envelope != nil {
-			stream.WidenWindow(messages.Context(), !isCatchUp)
+			stream.WidenWindow(messages.Context(), !isCatchUp && p.replica.config.Group.HasSafetyWrites)
 		}
 		return envelope
 	}))
@@ -183,7 +183,7 @@ func (p *peerLink) streamMessages() error {
 }
 
 // takeEnvelope returns nil if the queue is empty. It replaces the content of buffer by the envelope's messages.
-// Every envelope is paced, so that it fills no queue that the heartbeats and the grants to the peer's zone share. One of a catch-up gets less room.
+// Every envelope is paced, so that it fills no queue that the heartbeats and the grants to the peer's zone share.
 func (p *peerLink) takeEnvelope(buffer *[]byte) (envelope *replicapb.Envelope, isCatchUp bool) {
 	p.takenBytes.Store(0)
 	if *buffer = (*buffer)[:0]; cap(*buffer) > 4*maxEnvelopeBytes {
