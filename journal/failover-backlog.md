@@ -88,7 +88,7 @@ So the first changes gain nothing here. Whether lost heartbeats depose the leade
 - **Yielding.** A member whose control log is over 1 s behind reads the record log and the record database at 32 kB/s. The receiver decides, so that works with a leader of v0.5.0, and when the groups have different leaders.
 
 **Pacing.** Behind a queue of 1.5 s instead of 30 ms, a catch-up loses nothing, but fills the queue that the grants to that zone share. Snapshots, and entries that were committed without their receiver, now wait for the
-[window of a site's uplink](early-updates.md), which keeps about 80 ms in the queue. Other entries bypass it, since a commit may wait for them. During the catch-up of 20 s of the peak, the slowest of 29 safety cuts
+[window of a site's uplink](early-updates.md), which keeps about 80 ms in the queue. Other entries bypassed it, since a commit may wait for them, and [now get a wider one](bugs/load-history-delays-cuts-from-other-zone.md). During the catch-up of 20 s of the peak, the slowest of 29 safety cuts
 in that zone's depots took 0.82 s without it and 0.28 s with it.
 
 The copy of the record database uses gRPC, whose window of 1 MiB is 2 s of 4 Mbit/s. A smaller window would slow every copy between zones, and a stream of another kind could not serve v0.5.0.

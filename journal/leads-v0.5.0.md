@@ -10,7 +10,7 @@ A row without a link or a run follows from the code and the journal. Each run us
 |---|---|
 | A low disk refuses the history's compaction | [Fixed](bugs/low-disk-blocks-compaction.md) |
 | After a power loss, the record store waits for a removed member | [Fixed](bugs/operator-power-loss-waits-for-removed-member.md) |
-| A record leader whose control state lags refuses a new admin token | [Reproduced](bugs/store-slow-disk-refuses-new-admin-token.md) with a slow disk, and listed |
+| A record leader whose control state lags refuses a new admin token | [Reproduced](bugs/store-slow-disk-refuses-new-admin-token.md) with a slow disk, and fixed |
 | A clock that is a week ahead deletes all events | [Fixed](bugs/wrong-clock-deletes-events.md) |
 | The last energy report of an ended epoch is given up | [Fixed](bugs/store-takeover-drops-queued-sessions.md) |
 | Many caps that end at once overflow the history's queue | [Fixed](bugs/store-expiry-of-many-caps-drops-history.md) |
