@@ -25,7 +25,7 @@ const (
 	// MaxPrice is for 1 kWh, in any currency.
 	MaxPrice           = 1_000_000
 	MaxWindowCount     = 64
-	MaxDatedPriceCount = 2_000
+	MaxDatedPriceCount = 3_000
 	MaxBillingStartDay = 28
 	// MaxStay is the longest time from an expected arrival to its departure.
 	MaxStay                = 31 * 24 * time.Hour

@@ -25,7 +25,7 @@ const (
 	MaxLeadTime = 366 * 24 * time.Hour
 	// PriceRetention is how long a dated price outlasts its end, if later tariffs start after it.
 	PriceRetention = 7 * 24 * time.Hour
-	// maxRetainedPriceCount exceeds the quarter hours of PriceRetention and two more days.
+	// maxRetainedPriceCount applies with Request.DropsFuturePrices.
 	maxRetainedPriceCount = 1_000
 )
 
@@ -47,6 +47,8 @@ type Request struct {
 	IsDryRun   bool
 	// AllowsSimilarVehicleIDs is set for migrate.SimilarVehicleIDs.
 	AllowsSimilarVehicleIDs bool
+	// DropsFuturePrices is set for migrate.DroppedFuturePrices.
+	DropsFuturePrices bool
 }
 
 // Change is the edit of one item. Either side may be nil.
@@ -189,7 +191,7 @@ func (t *Table) completeItem(request *Request, operation *wire.PlanningOperation
 		item.Settings.Version = request.Revision
 	case planning.KindTariff:
 		item.Tariff.Version = request.Revision
-		retainPrices(item.Tariff, change.Old.GetTariff(), request.UnixMicros)
+		return cmp.Or(request.checkDepot(operation.Id, wire.Refusal_CODE_NOT_FOUND), retainPrices(request, item.Tariff, change.Old.GetTariff()))
 	}
 	return request.checkDepot(operation.Id, wire.Refusal_CODE_NOT_FOUND)
 }
@@ -245,19 +247,27 @@ func checkDepartureTime(departureMicros, nowMicros int64) *wire.Refusal {
 
 // retainPrices keeps the dated prices before the first new one. An upload of tomorrow's prices would
 // otherwise erase those of tonight, and those of the sessions that have not been priced yet. old may be nil.
-func retainPrices(tariff, old *wire.Tariff, nowMicros int64) {
+func retainPrices(request *Request, tariff, old *wire.Tariff) *wire.Refusal {
 	if len(tariff.Prices) == 0 || old.GetCurrency() != tariff.Currency {
-		return
+		return nil
 	}
 	var retained []*wire.DatedPrice
 	for _, price := range old.Prices {
 		end := min(price.EndUnixMicros, tariff.Prices[0].StartUnixMicros)
-		if price.StartUnixMicros < end && end > nowMicros-PriceRetention.Microseconds() {
+		if price.StartUnixMicros < end && end > request.UnixMicros-PriceRetention.Microseconds() {
 			retained = append(retained, &wire.DatedPrice{StartUnixMicros: price.StartUnixMicros, EndUnixMicros: end, MicrosPerKwh: price.MicrosPerKwh})
 		}
 	}
 	// The earliest are dropped first.
-	tariff.Prices = slices.Concat(retained[max(0, len(retained)-maxRetainedPriceCount):], tariff.Prices)
+	droppedCount := max(0, len(retained)+len(tariff.Prices)-planning.MaxDatedPriceCount)
+	if request.DropsFuturePrices {
+		droppedCount = max(0, len(retained)-maxRetainedPriceCount)
+	} else if droppedCount > 0 && retained[droppedCount-1].EndUnixMicros > request.UnixMicros {
+		return refuse(wire.Refusal_CODE_LIMIT_EXCEEDED, "prices", len(tariff.Prices),
+			"would exceed the limit of %d dated prices together with the earlier ones that have not ended; upload fewer, or upload them later", planning.MaxDatedPriceCount)
+	}
+	tariff.Prices = slices.Concat(retained[droppedCount:], tariff.Prices)
+	return nil
 }
 
 // checkTags refuses a tag that two vehicles would have after changes.

@@ -47,7 +47,7 @@ func (s *State) applyPlanningBatch(write *wire.Write, caller *wire.Token, batch 
 		return &wire.WriteResult{Refusal: refusals.Newf(wire.Refusal_CODE_CONFLICT, "", "", "departures, vehicles and tariffs can be saved only once every node has been upgraded")}
 	}
 	request := &plandata.Request{Fleet: (*planningFleet)(s), Caller: caller, Revision: s.revision + 1, UnixMicros: s.rules.Clock.UnixMicros, IsDryRun: write.DryRun}
-	request.AllowsSimilarVehicleIDs = s.isReplaying(migrate.SimilarVehicleIDs)
+	request.AllowsSimilarVehicleIDs, request.DropsFuturePrices = s.isReplaying(migrate.SimilarVehicleIDs), s.isReplaying(migrate.DroppedFuturePrices)
 	changes, refusal := s.planning.ApplyBatch(request, batch)
 	if refusal != nil || write.DryRun {
 		return &wire.WriteResult{Refusal: refusal}

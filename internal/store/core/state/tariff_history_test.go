@@ -124,3 +124,31 @@ func TestOnlyADepotWithASiteNodeKeepsOldTariffs(t *testing.T) {
 		require.Equal(t, expected, prices, "hasSite %t", hasSite)
 	}
 }
+
+// uploadPrices counts quarters of an hour from start.
+func (h *harness) uploadPrices(start time.Time, firstIndex, count int) *wire.Refusal {
+	tariff := &wire.Tariff{DepotId: "north", Currency: "EUR"}
+	for index := firstIndex; index < firstIndex+count; index++ {
+		from := start.Add(time.Duration(index) * wire.EnergyIntervalDuration)
+		tariff.Prices = append(tariff.Prices, &wire.DatedPrice{StartUnixMicros: from.UnixMicro(), EndUnixMicros: from.Add(wire.EnergyIntervalDuration).UnixMicro(), MicrosPerKwh: 1e6})
+	}
+	return h.submitWrite(newPlanningWrite(&wire.PlanningItem{Tariff: tariff})).Refusal
+}
+
+func TestLaterUploadDropsOnlyPricesThatHaveEnded(t *testing.T) {
+	for isVersion5, expected := range map[bool]string{false: "1EUR", true: "none"} {
+		h := newFleetHarness(t)
+		if isVersion5 {
+			h.downgradeToVersion5()
+		}
+		start := h.now.Add(-100 * wire.EnergyIntervalDuration)
+		require.Nil(t, h.uploadPrices(start, 0, 1600))
+		require.Nil(t, h.uploadPrices(start, 1600, 1450))
+		h.waitMinutes(2)
+		require.Equal(t, expected, h.findPriceAt(h.now.Add(-time.Second), time.UTC))
+		if !isVersion5 {
+			require.Equal(t, wire.Refusal_CODE_LIMIT_EXCEEDED, h.uploadPrices(start, 3050, 96).GetCode())
+			require.Nil(t, h.uploadPrices(start, 50, 3000), "the stored tariff can be saved back")
+		}
+	}
+}
