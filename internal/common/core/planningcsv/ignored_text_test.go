@@ -235,6 +235,19 @@ func TestVehicleSheetTakesTheStoredLetterCase(t *testing.T) {
 	}
 }
 
+func TestRangeAfterADateIsNoOffset(t *testing.T) {
+	prices, err := ParsePrices([]byte("Period,EUR/kWh\n2027-03-01 22:00-23:00,1\n2027-03-01 23:00-00:00,2"), evening, berlin)
+	require.NoError(t, err)
+	require.Len(t, prices.Prices, 2)
+	assert.Equal(t, "22:00 00:00", prices.Prices[0].StartTime.In(berlin).Format("15:04 ")+prices.Prices[1].EndTime.In(berlin).Format("15:04"))
+	assert.Contains(t, describePrices("Start,EUR/kWh\n2027-03-01 00:00-01:00,1\n2027-03-01 01:00-02:00,2"), "may be a range")
+	assert.Contains(t, describeRoster("charger,energy_kwh,departure\nc1,60,2027-03-01 06:00-07:00"), "may be a range")
+	for _, instant := range []string{"2027-03-01T06:00-07:00", "2027-03-01 06:00:00-07:00", "2027-03-01 06:00+01:00"} {
+		_, err := ParseRoster([]byte("charger,energy_kwh,departure\nc1,60,"+instant), evening)
+		assert.NoError(t, err, instant)
+	}
+}
+
 func TestPriceIntervalsPassThroughAClockChange(t *testing.T) {
 	const autumn = "23:00-00:00=1 00:00-01:00=2 01:00-02:00=3 02:00-03:00=4 "
 	for text, expected := range map[string]string{

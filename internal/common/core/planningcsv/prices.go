@@ -160,6 +160,9 @@ func (p *priceParser) addRow(r row) {
 	p.date = cmp.Or(midnightSuffix.ReplaceAllString(r.getCell(dateColumn), ""), p.date)
 	startText, endText, endTextColumn := r.getCell(p.startColumn), r.getCell(endColumn), endColumn
 	if !slices.Contains(r.table.Header, endColumn) {
+		if p.startColumn == intervalColumn {
+			startText = datedRangePattern.ReplaceAllString(startText, "$1 - $2")
+		}
 		startText, endText = splitInterval(startText)
 		endTextColumn = p.startColumn
 	}

@@ -176,7 +176,9 @@ func (f *timeFormat) describeSeason(typed rules.TypedTime, instant time.Time) st
 var (
 	// shortDatePattern has groups for a weekday, and for the numbers of a date that does not start with a full year.
 	shortDatePattern = regexp.MustCompile(`^(\pL+\.?,? )?(\d\d?)[-./] ?(\d\d?)[-./] ?(\d{4}|\d\d?)`)
-	endsWithDigit    = regexp.MustCompile(`\d$`)
+	// datedRangePattern has groups for a date with a time, and for a second time. RFC 3339 would take that for an offset.
+	datedRangePattern = regexp.MustCompile(`^(.*\d\pZ+\d\d?:\d\d)[-–](\d\d?:\d\d)$`)
+	endsWithDigit     = regexp.MustCompile(`\d$`)
 	// midnightSuffix is what a spreadsheet adds to a date in a cell with a date and time format.
 	midnightSuffix = regexp.MustCompile(`(?i)[T ](0?0:00(:00)?|12:00(:00)?\pZ*AM)$`)
 )
@@ -199,6 +201,9 @@ func (f *timeFormat) parseTime(text string, now time.Time) (rules.TypedTime, err
 			}
 			text = groups[1] + year + "-" + getPart("m") + "-" + getPart("d") + text[len(groups[0]):]
 		}
+	}
+	if datedRangePattern.MatchString(text) {
+		return rules.TypedTime{}, errors.New("may be a range of times; write one time, or an offset as in 2027-03-01T06:00-07:00")
 	}
 	return rules.ParseTypedTime(text, now)
 }
