@@ -175,7 +175,11 @@ func TestPersonSignsOnToTheDashboard(t *testing.T) {
 	b.waitForText("#title", "north")
 	assert.Empty(t, b.evaluate("location.search"))
 
+	b.evaluate(`window.workingFetch = fetch, window.fetch = () => Promise.reject(new TypeError("no network")), 0`)
 	b.click("#sign-out")
+	b.waitForText("#sign-on-problem", "has not ended yet")
+	b.evaluate(`window.fetch = window.workingFetch, 0`)
+	b.waitForCondition(`document.querySelector("#sign-on-problem").textContent === "" && !document.querySelector("#sign-on").hidden`)
 	waitUntil(t, func() error {
 		if tokens := c.runCLI("token list"); strings.Contains(tokens, "ada@") {
 			return errors.New(tokens)

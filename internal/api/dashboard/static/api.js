@@ -46,9 +46,14 @@ export function isWellFormedToken(token) {
   return /^[!-~]+$/.test(token);
 }
 
+/** @returns {string} */
+export function getToken() {
+  return sessionStorage.getItem(tokenKey) ?? "";
+}
+
 /** @returns {boolean} */
 export function hasToken() {
-  return isWellFormedToken(sessionStorage.getItem(tokenKey) ?? "");
+  return isWellFormedToken(getToken());
 }
 
 /** @param {string} token */

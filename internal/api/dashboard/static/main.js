@@ -1,6 +1,6 @@
 // Signs the user in, and selects the view that the URL names.
 
-import { callAPI, deleteToken, describeError, hasStatus, hasToken, isWellFormedToken, saveToken } from "./api.js";
+import { callAPI, deleteToken, describeError, getToken, hasStatus, hasToken, isWellFormedToken, NoAnswer, saveToken } from "./api.js";
 import { showCluster, watchClusterHealth } from "./cluster.js";
 import { showDepot } from "./depot.js";
 import { getElement, renderContent, showView } from "./dom.js";
@@ -20,6 +20,7 @@ const views = { fleet: showFleet, readiness: showReadiness, rules: showRuleSearc
 
 /** Follows the person's name in the id of a token from a single sign-on. */
 const personSeparator = "~";
+const retryDelayMs = 2000;
 
 /** Aborted when the user signs out. */
 let sessionLifetime = new AbortController();
@@ -70,6 +71,7 @@ function showSignIn(message) {
 async function offerSignOn(button, problem) {
   const authorizationURL = await fetchAuthorizationURL().catch((error) => {
     if (hasStatus(error, 502)) problem.textContent = error.message;
+    else if (error instanceof NoAnswer) void waitForRetry().then(() => button.isConnected && offerSignOn(button, problem));
   });
   if (!authorizationURL) return;
   button.hidden = false;
@@ -77,9 +79,30 @@ async function offerSignOn(button, problem) {
 }
 
 function signOut() {
-  // A token that was pasted may be used elsewhere too. After a failure, a personal one still expires.
-  if (identity?.id.includes(personSeparator)) callAPI("identity", { method: "DELETE" }).catch(() => {});
+  // A token that was pasted may be used elsewhere too.
+  const personalToken = identity?.id.includes(personSeparator) ? getToken() : "";
   showSignIn("");
+  if (personalToken) void revokeToken(personalToken, getElement("#sign-on-problem", HTMLElement));
+}
+
+/** Repeats its request for as long as the page is open. @param {string} token @param {HTMLElement} problem */
+async function revokeToken(token, problem) {
+  const warning = "Your sign-on has not ended yet, because the server cannot be reached. Keep this page open until this message is gone.";
+  for (;;) {
+    try {
+      await callAPI("identity", { method: "DELETE", headers: { Authorization: `Bearer ${token}` } });
+      break;
+    } catch (error) {
+      if (hasStatus(error, 401)) break;
+      problem.textContent = warning;
+    }
+    await waitForRetry();
+  }
+  if (problem.textContent === warning) problem.textContent = "";
+}
+
+function waitForRetry() {
+  return new Promise((resolve) => setTimeout(resolve, retryDelayMs));
 }
 
 async function startPage() {
