@@ -13,3 +13,11 @@ Found by the recorded load and its checker, which a model wrote.
 **Test.** `TestVehicleThatLeavesJustAfterAResumeHasOneSession`.
 
 **Cost.** If that start is lost, the session's end is reported up to 30 s late, with the right time. A charger without a clock still gets two sessions, and so does one that reconnects between the departure and the start.
+
+## A resume in the charger's queue
+
+**How it showed.** The stores were down, so a charger kept a stay's transaction messages, while the gateway resumed the vehicle by its statuses. The stay became two sessions, the second without a vehicle.
+
+**Cause.** A queued start may follow an unreported departure, and nothing had marked the queued stop as an interruption.
+
+**Fix.** A start with the gateway's resume tag continues a session that has a driver's tag, unless a departure or `EVDisconnected` lies between them. **Test.** `TestQueuedResumeContinuesItsSession`.

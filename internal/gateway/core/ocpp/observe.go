@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/connector"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/csms"
@@ -46,6 +47,9 @@ func (s *Session) handleCall(now time.Time, frame codec.Frame) (isQueuedBilling 
 	}
 	isRepeatable := csms.IsTransactional(frame) && !origin.IsTriggered
 	if isRepeatable {
+		// A Status has only the latest energy, so the owner needs one for each quarter of an hour in a queue.
+		previousMicros := s.observation.transactionReportedAt.UnixMicro()
+		s.isStatusDue = s.isStatusDue || isQueuedBilling && wire.GetEnergyIntervalStart(message.OccurredAt.UnixMicro()) != wire.GetEnergyIntervalStart(previousMicros)
 		s.observation.transactionReportedAt = message.OccurredAt
 	}
 	s.passHeldCall(now, isRepeatable)

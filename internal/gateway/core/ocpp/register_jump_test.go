@@ -67,6 +67,43 @@ func TestJumpOfARegisterIsNoEnergyAndLeavesTheSessionIncomplete(t *testing.T) {
 	}
 }
 
+func TestSessionWhoseEndHasNoRegisterIsIncomplete(t *testing.T) {
+	for name, test := range map[string]struct {
+		registersWh  []int
+		isIncomplete bool
+	}{
+		"end of 0":                 {[]int{lifetimeWh, lifetimeWh + 300, 0}, true},
+		"end of 0 without samples": {[]int{lifetimeWh, 0}, true},
+		"negative end":             {[]int{lifetimeWh, lifetimeWh + 300, -1}, true},
+		"no energy":                {[]int{lifetimeWh, lifetimeWh}, false},
+		"no meter":                 {[]int{0, 0}, false},
+		"relative samples":         {[]int{lifetimeWh, 300, 600}, false},
+		"relative samples of 0":    {[]int{lifetimeWh, 0, 0}, false},
+	} {
+		r := newRecordingRun(t, codec.Version16, 1)
+		r.sendTransaction(time.Minute, test.registersWh, func(int) {})
+		sessions, _ := r.readRecords()
+		require.Len(t, sessions, 1, name)
+		require.Equal(t, test.isIncomplete, sessions[0].LacksFinalReading, name)
+	}
+}
+
+func TestQueuedSampleOfEachQuarterHourIsReported(t *testing.T) {
+	h := newReportingHarness(t, codec.Version16)
+	h.skipTime(3 * time.Hour)
+	h.connect()
+	h.sendGrant(20, 20)
+	startedAt := h.now.Add(-2 * time.Hour).Truncate(time.Hour)
+	transaction := h.startTransaction(startedAt, "A", lifetimeWh)
+	var reportedWh []int64
+	for minute := 1; minute <= 60; minute++ {
+		h.receive(`[2,"samples","MeterValues",{"connectorId":1,"transactionId":%s,"meterValue":[{"timestamp":%q,"sampledValue":[{"value":"%d"}]}]}]`,
+			transaction.id, codec.FormatTime(startedAt.Add(time.Duration(minute)*time.Minute)), lifetimeWh+100*minute)
+		reportedWh = append(reportedWh, h.getConnector().Session.GetEnergyWh())
+	}
+	require.Subset(t, reportedWh, []int64{1500, 3000, 4500, 6000})
+}
+
 // A charger without a clock dates each queued message when it sends it.
 func TestEnergyFromTheQueueOfAChargerWithoutAClockIsNoJump(t *testing.T) {
 	registersWh := []int{lifetimeWh}

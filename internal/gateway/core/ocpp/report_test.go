@@ -252,6 +252,24 @@ func TestVehicleThatLeavesJustAfterAResumeHasOneSession(t *testing.T) {
 	}
 }
 
+func TestQueuedResumeContinuesItsSession(t *testing.T) {
+	for _, test := range []struct {
+		firstTag, reason, secondTag string
+		expectedWh                  int64
+	}{{"DRIVER", "Other", "RESUME", 100}, {"DRIVER", "Other", "DRIVER", 0}, {"DRIVER", "EVDisconnected", "RESUME", 0}, {"RESUME", "Other", "RESUME", 0}} {
+		h := newReportingHarness(t, codec.Version16)
+		h.resumeIDTag = "RESUME"
+		h.sendGrant(20, 20)
+		startedAt := h.now
+		h.skipTime(5 * time.Minute)
+		h.sendGrant(20, 20)
+		h.startTransaction(startedAt, test.firstTag, 0).end(startedAt.Add(time.Minute), test.reason, 100)
+		h.startTransaction(startedAt.Add(2*time.Minute), test.secondTag, 100)
+		h.sendGrant(20, 20)
+		assert.Equal(t, test.expectedWh, h.getConnector().Session.EnergyWh, test)
+	}
+}
+
 func TestSessionWithoutAKnownStartCountsFromItsFirstSample(t *testing.T) {
 	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		h := newReportingHarness(t, version)

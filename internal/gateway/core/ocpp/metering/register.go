@@ -122,6 +122,12 @@ func (r *Register) skipJump(energyWh float64) {
 	r.startWh += r.jumpWh
 }
 
+// IsMissing reports whether reading, which has not been recorded yet, lacks a register that the transaction has had.
+// A charger that has lost its register, as in a power failure, sends 0.
+func (r *Register) IsMissing(reading Reading) bool {
+	return r.hasRegister && (reading.RegisterWh == nil || *reading.RegisterWh == 0 && r.getOriginWh()+r.energyWh > 0)
+}
+
 // HasJumped reports whether GetEnergyWh may be too low because of a jump.
 func (r *Register) HasJumped() bool {
 	return r.hasJumped

@@ -205,7 +205,8 @@ func (l *Log) HandleEvent(now time.Time, event Event) (needsStorage bool) {
 
 // applyEvent reports whether the energy of a transaction counts from event, or event has first shown its local id.
 func (l *Log) applyEvent(now time.Time, event Event) (needsStorage bool) {
-	if bytes.Equal(event.VehicleKey, l.resumeKey) {
+	hasResumeKey := len(l.resumeKey) > 0 && bytes.Equal(event.VehicleKey, l.resumeKey)
+	if hasResumeKey {
 		event.VehicleKey = nil
 	}
 	if event.Kind == EventStartReply {
@@ -241,6 +242,10 @@ func (l *Log) applyEvent(now time.Time, event Event) (needsStorage bool) {
 		departedAt := l.station.GetConnector(id).GetDepartureTime()
 		if r.hasDepartedBetweenTransactions(departedAt, event.OccurredAt) {
 			r.closeSession(now, departedAt)
+		}
+		// The gateway has resumed by the statuses, while the start and the end waited in the charger. Without a driver's tag, any start may have its tag.
+		if t := &r.transaction; hasResumeKey && len(r.session.GetVehicleKey()) > 0 && !r.isRunning() && !t.isUnplugged {
+			t.isInterrupted = true
 		}
 		isOvertakenResume := r.session != nil && !r.transaction.resumeStartDueAt.IsZero() && departedAt.After(event.OccurredAt)
 		l.starting = r
@@ -344,8 +349,9 @@ func (r *record) recordRegister(event *Event, maxWatts uint32) {
 		registerWh = reading.StartWh
 	}
 	if r.isRunning() {
+		lacksEnd := reading.IsFinal && t.register.IsMissing(reading)
 		t.register.Record(reading, event.OccurredAt, maxWatts)
-		r.session.LacksFinalReading = r.session.LacksFinalReading || t.register.HasJumped()
+		r.session.LacksFinalReading = r.session.LacksFinalReading || lacksEnd || t.register.HasJumped()
 		if registerWh != nil {
 			r.session.EnergyWh = max(r.session.EnergyWh, t.earlierEnergyWh+int64(t.register.GetEnergyWh()))
 			r.session.SampledAt = max(r.session.SampledAt, event.OccurredAt.UnixMicro())
