@@ -78,7 +78,8 @@ with start_cluster([{**make_two_van_depot(), "site_node": True, "offline_percent
     site, expected_wh = cluster.get_nodes("site")[0], []
     cluster.kill_node(site)
     subprocess.run(["mount", "--mkdir", "-t", "tmpfs", "-o", "size=160m", "tmpfs", DISK_PATH], check=True)
-    shutil.rmtree(Path(site["data_dir"], "spool"))
+    # The site creates this directory with its first write.
+    shutil.rmtree(Path(site["data_dir"], "spool"), ignore_errors=True)
     Path(site["data_dir"], "spool").symlink_to(DISK_PATH)
     cluster.restart_node(site)
     cluster.patch_charger("a", demand_max_amps=32)
