@@ -23,6 +23,12 @@ type Connection struct {
 // OnlyRenamesCircuitsOf reports whether w has the chargers of previous on circuits that differ at most in their ids, and reuses no id.
 // Even if a new id denotes another fuse, its chargers together then fit the former one too (S13).
 func (w Wiring[V]) OnlyRenamesCircuitsOf(previous Wiring[V]) bool {
+	_, onlyRenames := w.FindRenames(previous)
+	return onlyRenames
+}
+
+// FindRenames is OnlyRenamesCircuitsOf, and also returns the new id of each renamed circuit above a charger, by its old id.
+func (w Wiring[V]) FindRenames(previous Wiring[V]) (renames map[string]string, onlyRenames bool) {
 	newIDs, oldIDs := map[string]string{}, map[string]string{}
 	isRename := func(oldID, newID string) bool {
 		if pairedID, isPaired := newIDs[oldID]; isPaired || oldIDs[newID] != "" {
@@ -33,7 +39,12 @@ func (w Wiring[V]) OnlyRenamesCircuitsOf(previous Wiring[V]) bool {
 		_, isNewIDReused := previous.Circuits[newID]
 		return oldID == newID || !isOldIDKept && !isNewIDReused && previous.Circuits[oldID] == w.Circuits[newID]
 	}
-	return maps.EqualFunc(previous.Connections, w.Connections, func(before, after Connection) bool {
+	onlyRenames = maps.EqualFunc(previous.Connections, w.Connections, func(before, after Connection) bool {
 		return before.PhaseMask == after.PhaseMask && before.Protocol == after.Protocol && slices.EqualFunc(before.CircuitPath, after.CircuitPath, isRename)
 	})
+	if !onlyRenames {
+		return nil, false
+	}
+	maps.DeleteFunc(newIDs, func(oldID, newID string) bool { return oldID == newID })
+	return newIDs, true
 }

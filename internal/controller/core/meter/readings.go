@@ -54,6 +54,8 @@ type Reading struct {
 	receivedAt unit.Instant
 	// isInherited is set for a reading of the epoch's assignment.
 	isInherited bool
+	// isCopy is set if the store has the reading only under its circuit's former id.
+	isCopy bool
 	// replacedAmps has the highest values of the readings that this one has replaced since the latest Advance.
 	replacedAmps [3]int32
 }
@@ -93,15 +95,20 @@ type Readings struct {
 	hasRisen bool
 	// awaitsClock is set from MarkInherited until the first Advance at which the store's clock is known.
 	awaitsClock bool
+	// renames has the circuits' ids by those that they had before the latest edit. It is never modified.
+	renames map[string]string
 }
 
-// SetLayout follows the start of an epoch or an edit.
-func (s *Readings) SetLayout(depot *layout.Layout) {
+// SetLayout follows the start of an epoch or an edit. renames is nil, or the result of FindRenames.
+func (s *Readings) SetLayout(depot *layout.Layout, renames map[string]string) {
 	previous := s.byCircuit
-	s.layout, s.byCircuit, s.latest, s.latestEnd = depot, nil, nil, unit.DistantPast
+	s.layout, s.renames, s.byCircuit, s.latest, s.latestEnd = depot, renames, nil, nil, unit.DistantPast
 	for _, r := range previous {
+		if r.isCopy { // The store's changes of the original no longer reach it.
+			r.State = max(r.State, Stale)
+		}
 		if r.Reading != nil {
-			s.put(r)
+			s.putWithCopy(r)
 		}
 	}
 }
@@ -111,19 +118,24 @@ func (s *Readings) Add(now unit.Instant, reading Reading) (isNew bool) {
 	if reading.receivedAt = now; reading.IsStale {
 		reading.State = Ended
 	}
-	return reading.Revision > s.expiredRevision && s.put(reading)
+	return reading.Revision > s.expiredRevision && s.putWithCopy(reading)
 }
 
 func (s *Readings) put(reading Reading) (isNew bool) {
 	circuit, exists := s.layout.FindCircuit(reading.CircuitId)
 	if !exists {
-		circuit, reading.State = len(s.layout.Circuits), max(reading.State, Stale)
+		circuit, reading.State, reading.isCopy = len(s.layout.Circuits), max(reading.State, Stale), false
 	}
 	if s.byCircuit == nil {
 		s.byCircuit = make([]Reading, len(s.layout.Circuits)+1)
 	}
 	replaced := &s.byCircuit[circuit]
-	if reading.Revision <= replaced.GetRevision() {
+	// What the store has under the id goes before a copy, whatever their revisions.
+	isKept := reading.Revision <= replaced.GetRevision()
+	if replaced.Reading != nil && replaced.isCopy != reading.isCopy {
+		isKept = reading.isCopy
+	}
+	if isKept {
 		return false
 	}
 	if replaced.Reading != nil {

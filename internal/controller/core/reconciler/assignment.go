@@ -50,7 +50,7 @@ func (r *Reconciler) applyAssignment(now unit.Instant, update *wire.DepotUpdate,
 	r.replaceWideRules(wide, previous.selection)
 	r.policy.SetWideRules(selection)
 	r.totals.addBudgets(update)
-	r.readings.SetLayout(depot)
+	r.readings.SetLayout(depot, r.readings.FindRenames(depot))
 	r.policy.SetBaseLoad(r.readings.SumBaseLoad(meter.Stale), r.readings.SumBaseLoad(meter.Valid))
 	r.planner, r.meters.horizon = allocation.NewPlanner(depot, r.demands, r.isFast), nil
 	r.history.QueueEdit(unit.StoreTime(update.SavedUnixMicros))

@@ -64,3 +64,36 @@ func TestPreviewNamesTheVehiclesOfARenamedCircuitBeforeTheClusterIsFinalized(t *
 	edited := f.copyDepotWithRenamedCircuit()
 	require.Len(t, f.owner.Snapshot(f.now).PreviewEdit(&wire.DepotPreview{Config: edited}, &policy.WideRules{}), 2)
 }
+
+// newMeteredRenameFixture has two vehicles at 18 A. The worst-case base load leaves room for only one.
+func newMeteredRenameFixture(t *testing.T) *fixture {
+	f := newFallbackFreeFixture(t, 40, 30, 32, 32)
+	f.saveReading("main", 4, 4, 4)
+	f.run(3 * time.Second)
+	f.requireLimits(18, 18)
+	return f
+}
+
+func TestRenamingAMeteredCircuitStopsNoVehicle(t *testing.T) {
+	f := newMeteredRenameFixture(t)
+	f.savedAt["transformer"] = f.savedAt["main"] // It is the same fuse.
+	require.Equal(t, 1, f.renameMainCircuit(func(*wire.Depot) {}), "the preview cannot know that the meter will use the new id")
+	f.saveReading("transformer", 4, 4, 4)
+	f.run(time.Minute)
+	require.Equal(t, []int32{18}, f.devices["a"].limits)
+	require.Equal(t, []int32{18}, f.devices["b"].limits)
+}
+
+func TestReadingOfARenamedCircuitEndsOnTime(t *testing.T) {
+	f := newMeteredRenameFixture(t)
+	f.savedAt["transformer"] = f.savedAt["main"]
+	f.renameMainCircuit(func(*wire.Depot) {})
+	f.run(f.savedAt["main"].Add(wire.ReadingDuration).Sub(f.now))
+	require.EqualValues(t, 10, f.devices["a"].GetLimit().ActiveAmps+f.devices["b"].GetLimit().ActiveAmps)
+}
+
+func TestReadingFreesNothingOnACircuitThatReplacesItsOwn(t *testing.T) {
+	f := newMeteredRenameFixture(t)
+	f.renameMainCircuit(func(depot *wire.Depot) { depot.Circuits[0].RatingAmps = 42 })
+	require.EqualValues(t, 12, f.devices["a"].GetLimit().ActiveAmps+f.devices["b"].GetLimit().ActiveAmps)
+}

@@ -29,7 +29,7 @@ func (s *Snapshot) PreviewEdit(edit *wire.DepotPreview, wide *policy.WideRules) 
 	before, after := allocation.NewPlanner(s.Layout, s.DemandModel.Demands, s.IsFast), allocation.NewPlanner(edited, demands, isFast)
 	before.Allocate(s.Policy.Limits.Clone(), slices.Clone(s.Loads))
 	after.Allocate(&s.buildEditedPolicy(edited, wide.Select(config.Labels, config.TimeZone)).Limits, loads)
-	isRename := edit.RenamesSkipDrain && describeWiring(edited).OnlyRenamesCircuitsOf(describeWiring(s.Layout))
+	isRename := edit.RenamesSkipDrain && edited.DescribeWiring().OnlyRenamesCircuitsOf(s.Layout.DescribeWiring())
 	for previous := range s.Layout.Chargers {
 		old := &s.Layout.Chargers[previous]
 		change := &wire.TargetChange{DepotId: config.Id, ChargerId: old.ID, OldTargetAmps: int32(s.Chargers[previous].TargetAmps), Plugged: true}
@@ -46,28 +46,8 @@ func (s *Snapshot) PreviewEdit(edit *wire.DepotPreview, wide *policy.WideRules) 
 	return changes
 }
 
-func listCircuitIDs(depot *layout.Layout, charger *layout.Charger) (ids []string) {
-	for _, circuit := range charger.Path {
-		ids = append(ids, depot.Circuits[circuit].ID)
-	}
-	return ids
-}
-
-func describeWiring(depot *layout.Layout) topology.Wiring[string] {
-	wiring := topology.Wiring[string]{Circuits: map[string]string{}, Connections: map[string]topology.Connection{}}
-	for index := range depot.Circuits {
-		wiring.Circuits[depot.Circuits[index].ID] = depot.Circuits[index].EncodedValues
-	}
-	for index := range depot.Chargers {
-		if c := &depot.Chargers[index]; !c.Draining {
-			wiring.Connections[c.ID] = topology.Connection{CircuitPath: listCircuitIDs(depot, c), PhaseMask: c.PhaseMask, Protocol: string(c.Protocol)}
-		}
-	}
-	return wiring
-}
-
 func (s *Snapshot) hasSameWiring(old *layout.Charger, edited *layout.Layout, next *layout.Charger) bool {
-	return old.PhaseMask == next.PhaseMask && old.Protocol == next.Protocol && slices.Equal(listCircuitIDs(s.Layout, old), listCircuitIDs(edited, next))
+	return old.PhaseMask == next.PhaseMask && old.Protocol == next.Protocol && slices.Equal(s.Layout.ListCircuitIDs(old), edited.ListCircuitIDs(next))
 }
 
 // listLastingDrains returns the chargers that config lacks, and that cannot acknowledge 0 A.
@@ -79,7 +59,7 @@ func (s *Snapshot) listLastingDrains(config *wire.Depot) (draining []*wire.Drain
 	for index := range s.Layout.Chargers {
 		if old := &s.Layout.Chargers[index]; !isConfigured[old.ID] && s.Loads[index].Condition == allocation.Silent {
 			draining = append(draining, &wire.DrainingCharger{
-				Charger: &wire.Charger{Id: old.ID, Circuit: old.CircuitID, MaxAmps: int32(old.MaxAmps), PhaseMask: old.PhaseMask}, CircuitIds: listCircuitIDs(s.Layout, old),
+				Charger: &wire.Charger{Id: old.ID, Circuit: old.CircuitID, MaxAmps: int32(old.MaxAmps), PhaseMask: old.PhaseMask}, CircuitIds: s.Layout.ListCircuitIDs(old),
 			})
 		}
 	}
@@ -110,7 +90,7 @@ func (s *Snapshot) buildEditedPolicy(edited *layout.Layout, wide policy.WideSele
 	}))
 	rules.SetWideRules(wide)
 	readings := s.Readings.Clone()
-	readings.SetLayout(edited)
+	readings.SetLayout(edited, nil) // A meter may go on using its circuit's former id.
 	rules.SetBaseLoad(readings.SumBaseLoad(meter.Stale), readings.SumBaseLoad(meter.Valid))
 	return rules
 }
