@@ -119,6 +119,10 @@ func (f *Fleet) FillSlots(rebuild DepotRebuild, movable map[string]MovableRecord
 		if f.mayHoldLostGrants(charger, &moved) {
 			moved.Record.AssumeLostGrants(charger)
 		}
+		// A total or an outage must count the charger before its owner has heard of the edit.
+		if d := target.Depot; (d.HasBudget || d.Delegation != nil) && !moved.Binding.IsPlanned(charger) && !f.IsReplaying(migrate.MeteredEditsKeepReports) {
+			moved.Record.countUntilSetup(charger)
+		}
 		moved.Record.IsStopped = false
 		target.addActiveSlot(charger)
 		records = append(records, moved.BoundRecord)

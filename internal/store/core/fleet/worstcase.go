@@ -30,6 +30,13 @@ func (r *Record) AssumeLostGrants(config *wire.Charger) {
 	r.holdMillis, r.steps, r.IsEstimate, r.IsStopped = 0, "", true, false
 }
 
+// countUntilSetup raises the ceilings of an OCPP charger without a setup to its hardware maximum, as its owner's next write would (O6).
+func (r *Record) countUntilSetup(config *wire.Charger) {
+	if config.Ocpp != nil && !r.IsConfigured && r.LimitCeilingAmps < config.HardwareMaxAmps {
+		r.LimitCeilingAmps, r.FallbackCeilingAmps, r.steps = config.HardwareMaxAmps, config.HardwareMaxAmps, ""
+	}
+}
+
 // AssumeLostSteps follows AssumeLostGrants for a charger whose steps may have secured a cap. Its raised
 // ceilings cover current that others hold from that start, so they are no claim to it (S14, S15).
 func (r *Record) AssumeLostSteps() {

@@ -192,6 +192,18 @@ func TestEditOfAnOfflineSiteAddsOnlyItsOwnLoad(t *testing.T) {
 	assert.EqualValues(t, 25, h.settleSouth(100))
 }
 
+func TestOCPPChargerThatIsAddedAtAnOfflineSiteCountsOnceAtItsMaximum(t *testing.T) {
+	h := newSiteTotalHarness(t)
+	h.divideEqually(newTotal(80))
+	h.setOutage(true)
+	for _, label := range []string{"first", "second"} {
+		edited := addOCPPCharger(newRatedSiteDepot(), false)
+		edited.Labels["edit"] = label
+		h.putDepots(edited)
+		assert.EqualValues(t, 80-40-32, h.settleSouth(100), label)
+	}
+}
+
 // An OCPP charger without a setup counts at its hardware maximum, which may be above its max_amps (D12).
 func TestReportOfASiteMayHaveTheHardwareMaximum(t *testing.T) {
 	h := newSiteTotalHarness(t)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/rulebook"
 )
@@ -484,4 +485,37 @@ func TestEachDepotIsToldItsBudgetWithoutDeferrals(t *testing.T) {
 	h.settleBudgets(64, 32)
 	h.requireBudgets(20, 10)
 	require.Nil(t, h.getBudget("south").UndeferredAmps)
+}
+
+// addOCPPCharger gives depot a charger of 32 A, which counts at that maximum until its setup (O6).
+func addOCPPCharger(depot *wire.Depot, isPlanned bool) *wire.Depot {
+	charger := topology.Charger{ID: "new", Circuit: "left", MaxAmps: 32, Protocol: topology.ProtocolOCPP, OCPP: &topology.OCPPModel{Trust: topology.TrustLeased}}
+	encoded := wire.EncodeDepot(&topology.Depot{Chargers: []topology.Charger{charger}}).Chargers[0]
+	encoded.IsPlanned, depot.Chargers = isPlanned, append(depot.Chargers, encoded)
+	return depot
+}
+
+func TestEditThatLeavesAnOCPPChargerWithoutASetupWithdrawsATotal(t *testing.T) {
+	for name, test := range map[string]struct {
+		prepare    func(h *harness)
+		isEnforced bool
+	}{
+		"new charger": {func(*harness) {}, false},
+		"end of planning": {func(h *harness) {
+			h.requireSaved(allowLoosening(newTopologyWrite(nil, addOCPPCharger(newDepot("south", "s1"), true))))
+			require.True(h.t, h.readTotal().IsEnforced)
+		}, false},
+		"version 5": {(*harness).downgradeToVersion5, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newTotalHarness(t)
+			south := h.getDepot("south")
+			h.applyEntry(&wire.Entry{DepotWrites: []*wire.DepotWrite{{
+				DepotId: "south", Epoch: south.epoch, Number: south.writeNumber + 1, LayoutRevision: south.getLayoutRevision(), SumCeilings: []int32{0, 0, 0},
+			}}})
+			test.prepare(h)
+			h.requireSaved(newTopologyWrite(nil, addOCPPCharger(newDepot("south", "s1"), false)))
+			require.Equal(t, test.isEnforced, h.readTotal().IsEnforced)
+		})
+	}
 }
