@@ -25,8 +25,8 @@ A single charger that returns already gets its new limit, because its neighbours
 
 ## Restores
 
-Three rows described only the accepted cost that nothing rises until a restore is confirmed: a step whose cap is deleted or lost, a step that could rise because vehicles have left, and a worst-case share of 0 A when a meter stops.
-They are now in the [manual](../docs/backup.md#stops-while-nothing-rises). `TestStopsBeforeAConfirmationAreSafe` runs their sequences with the same checks, and `TestStepOfADeletedCapRisesOnlyAfterTheConfirmation` shows that the confirmation ends such a stop.
+Three rows seemed to describe only the accepted cost that nothing rises until a restore is confirmed: a step whose cap is deleted or lost, a step that could rise because vehicles have left, and a worst-case share of 0 A when a meter stops.
+They were moved to the [manual](../docs/backup.md#stops-while-nothing-rises), and later [listed again](narrowed-promises.md), since their limits fall. `TestStepOfADeletedCapRisesOnlyAfterTheConfirmation` shows that the confirmation ends such a stop.
 The other rows stay, because in each a limit falls that no step foresaw, or stays low after the confirmation.
 
 ## Seeds

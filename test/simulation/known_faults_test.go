@@ -34,6 +34,9 @@ var knownFaults = map[string]knownFault{
 	"forgotten charger without a witness":        {Features{HasEdits: true}, func(w *world) { w.runForgottenCharger(false) }, PropertyCaps, "exposure of"},
 	"outdated witness beside restarted gateways": {Features{HasSecondPath: true}, func(w *world) { w.runOutdatedWitness(true) }, PropertyCaps, "was secured at"},
 	"retirement before a confirmation":           {Features{HasSecondPath: true}, (*world).runRetirementBeforeConfirmation, PropertyNoStop, "stops its vehicle"},
+	"step of a cap that a restore has lost":      {Features{HasSecondPath: true}, (*world).runStepOfLostCap, PropertyNoStop, "stops its vehicle"},
+	"step of a total after demand has moved":     {Features{HasTotals: true}, (*world).runDemandMoveBeforeConfirmation, PropertyNoStop, "stops its vehicle"},
+	"stopped meter before a confirmation":        {Features{HasMeters: true}, (*world).runStoppedMeterBeforeConfirmation, PropertyNoStop, "stops its vehicle"},
 	"return of OCPP chargers after a restore":    {Features{HasOCPP: true}, (*world).runReturnOfStations, PropertyNoStop, "is sent 0 A"},
 }
 
@@ -43,23 +46,6 @@ func TestKnownFaults(t *testing.T) {
 	maps.Copy(faults, knownStops)
 	for name, fault := range faults {
 		t.Run(name, func(t *testing.T) { expectFault(t, name, fault, Options{}) })
-	}
-}
-
-// restoreStops follow from the rule that no step or share rises before a restore is confirmed (S15). docs/backup.md lists them.
-var restoreStops = map[string]knownFault{
-	"step of a cap that a restore has lost":  {Features{HasSecondPath: true}, (*world).runStepOfLostCap, PropertyNoStop, "stops its vehicle"},
-	"step of a total after demand has moved": {Features{HasTotals: true}, (*world).runDemandMoveBeforeConfirmation, PropertyNoStop, "stops its vehicle"},
-	"stopped meter before a confirmation":    {Features{HasMeters: true}, (*world).runStoppedMeterBeforeConfirmation, PropertyNoStop, "stops its vehicle"},
-}
-
-func TestStopsBeforeAConfirmationAreSafe(t *testing.T) {
-	t.Parallel()
-	for name, stop := range restoreStops {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			require.Error(t, findFault(t, stop, Options{}), "docs/backup.md lists a stop that no longer occurs")
-		})
 	}
 }
 

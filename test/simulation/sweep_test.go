@@ -2,12 +2,15 @@ package simulation
 
 import (
 	"flag"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 // A sweep of 500,000 schedules takes hours of CPU time, so it is off by default.
@@ -59,4 +62,7 @@ func TestSweep(t *testing.T) {
 		}
 	}
 	assert.LessOrEqual(t, toleratedCount, *sweepScheduleCount*maxToleratedViolationsPerMillion/million, "violations of %v", toleratedProperties)
+	if toleratedCount > 0 && !t.Failed() {
+		knownbug.ExpectFailure(t, t.Name(), "violations", fmt.Errorf("%d violations of %v", toleratedCount, toleratedProperties))
+	}
 }

@@ -108,3 +108,13 @@ func TestTakeoverAfterAWithdrawalOfStandbyCurrentStartsNoMinimumPause(t *testing
 	f.requireLimits(16, 16)
 	expectFault(t, isPaused, "the vehicle waits for its minimum pause")
 }
+
+func TestTakeoverChangesNoLimitOfAPlan(t *testing.T) {
+	f := newOrderedFixture(t)
+	f.clearLogs()
+	f.takeOver()
+	f.run(100 * time.Millisecond)
+	f.finishPlan()
+	f.requireLimits(8, 32)
+	expectFault(t, slices.Contains(f.devices["b"].limits, 20), "the vehicles share equally until the first plan")
+}
