@@ -5,7 +5,7 @@ Only those costs, and physical assumptions about wiring, firmware, clocks and di
 
 | Narrowing or contradiction | Outcome |
 |---|---|
-| The offline guarantee excepted a charger's budget of raises, and all limits of `offline.md` | **Restored.** Two new rows with tests: after 23 raises a vehicle keeps 10 of its 32 A, and fallbacks of 64 A stay under an offline limit of 20 A that is saved in an unconfirmed restore |
+| The offline guarantee excepted a charger's budget of raises, and all limits of `offline.md` | **Restored.** A lower offline limit in an unconfirmed restore is [fixed](bugs/lower-offline-limit-waits-for-confirmation.md), except beside a silent charger. That is a new row with a test, and so is a vehicle that keeps 10 of its 32 A after 23 raises |
 | It excepted OCPP chargers by their trust | **Restored.** A topology whose `uncontrolled` chargers exceed an offline limit is refused. That an `acknowledged` charger's clock runs is a physical assumption |
 | Departures leave more vehicles short after an outage on a tight night | **New row** with a test: 44 against 35. [Other orders](steady-currents.md#outages) cost more on normal nights |
 | A takeover changes no limit, but a depot with a plan shares equally until its first plan | **New row** with a test |

@@ -220,11 +220,14 @@ func (r *Reconciler) listLevels() []*offline.Level {
 func (r *Reconciler) divideOfflineLimits(now unit.Instant) {
 	s := r.offline
 	if s == nil || now.Sub(s.dividedAt) < divisionPeriod || r.needsAllocation || r.schedule.plan == nil ||
-		now.Sub(r.clock.GetConfirmedAt()) > maxConfirmationAge || r.authority.IsUnconfirmed() {
+		now.Sub(r.clock.GetConfirmedAt()) > maxConfirmationAge {
 		return
 	}
 	s.dividedAt = now
-	r.describeMembers(s.baseAmps)
+	if r.describeMembers(s.baseAmps); r.authority.IsUnconfirmed() {
+		r.lowerUnconfirmedShares()
+		return
+	}
 	r.setCapacity(s, s.present, r.listFallbackLimits(), r.getReservedFallback)
 	room := r.computeStandbyRoom(&r.policy.Limits, s.baseAmps)
 	for index := range r.chargers {
@@ -240,6 +243,34 @@ func (r *Reconciler) divideOfflineLimits(now unit.Instant) {
 	}
 	if len(levels) > 1 {
 		r.schedule.needsTargets, r.needsAllocation = true, true
+	}
+	if r.needsAllocation {
+		r.reallocate()
+	}
+}
+
+// lowerUnconfirmedShares fits the known fallbacks to the offline limits. It leaves out those that a restore has
+// only assumed, because a fallback that was lowered for them could not rise again until the confirmation (S15).
+func (r *Reconciler) lowerUnconfirmedShares() {
+	s := r.offline
+	isAssumed := func(index int) bool { return r.ledger.GetAccount(index).HasRestoreEstimate() }
+	for index := range r.chargers {
+		if isAssumed(index) {
+			s.divider.Members[index].Role = offline.Excluded
+		}
+	}
+	r.setCapacity(s, s.present, r.listFallbackLimits(), func(index int) unit.Amps {
+		if isAssumed(index) {
+			return 0
+		}
+		return r.ledger.GetAccount(index).GetOfflineExposure()
+	})
+	s.divider.Fit(s.present, nil)
+	for index := range r.chargers {
+		if s.present.Shares[index] < r.authority.GetCharger(index).GetFallbackShare() {
+			r.applyShare(index, r.clock.GetPassedTime(), false)
+			r.schedule.needsTargets, r.needsAllocation = true, true
+		}
 	}
 	if r.needsAllocation {
 		r.reallocate()

@@ -260,3 +260,39 @@ func TestIdleChargerWithoutAWorstCaseShareReservesNoFallback(t *testing.T) {
 	f.requireLimits(32, 6)
 	require.Equal(t, []int32{13, 0}, f.listFallbacks())
 }
+
+// newRestoredOfflineFixture has two vehicles with fallbacks of 32 A in an unconfirmed restore. With isCutOff, b has not answered since.
+func newRestoredOfflineFixture(t *testing.T, isCutOff bool) *fixture {
+	f := newOfflineFixture(t, 64, 64, 2)
+	f.plug("a", "b")
+	f.run(raiseTime)
+	f.setCutOff("b", isCutOff)
+	f.restore()
+	f.run(10 * time.Second)
+	require.Equal(t, []int32{32, 32}, f.listFallbacks())
+	return f
+}
+
+func (f *fixture) lowerOfflineLimit(amps int32) {
+	f.depot = f.depot.CloneVT()
+	f.depot.Circuits[0].OfflineAmps = &amps
+	f.putTopology()
+	f.run(5 * time.Second)
+}
+
+func TestLowerOfflineLimitHoldsBeforeARestoreIsConfirmed(t *testing.T) {
+	f := newRestoredOfflineFixture(t, false)
+	f.lowerOfflineLimit(20)
+	require.Equal(t, []int32{10, 10}, f.listFallbacks())
+	f.requireLimits(32, 32)
+}
+
+func TestFallbackThatARestoreHasAssumedLowersNoOther(t *testing.T) {
+	f := newOfflineFixture(t, 100, 40, 2)
+	f.plug("a", "b")
+	f.run(raiseTime)
+	f.setCutOff("b", true)
+	f.restore()
+	f.run(time.Minute)
+	require.Equal(t, []int32{20, 20}, f.listFallbacks())
+}
