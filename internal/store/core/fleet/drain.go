@@ -120,7 +120,7 @@ func (f *Fleet) FillSlots(rebuild DepotRebuild, movable map[string]MovableRecord
 			moved.Record.AssumeLostGrants(charger)
 		}
 		// A total or an outage must count the charger before its owner has heard of the edit.
-		if d := target.Depot; (d.HasBudget || d.Delegation != nil) && !moved.Binding.IsPlanned(charger) && !f.IsReplaying(migrate.MeteredEditsKeepReports) {
+		if d := target.Depot; (d.HasBudget || d.Delegation != nil) && !moved.Binding.IsPlanned(charger) && !f.IsReplaying(migrate.EditsOmitHardwareMaximums) {
 			moved.Record.countUntilSetup(charger)
 		}
 		moved.Record.IsStopped = false

@@ -147,6 +147,10 @@ const (
 	RenamedCircuitsDrain = Behavior(Version5)
 	// MeteredEditsKeepReports keeps a depot's reports on totals after an edit that raises its base load only beside its readings.
 	MeteredEditsKeepReports = Behavior(Version5)
+	// EditsOmitHardwareMaximums leaves it to the owner to raise the ceilings of an OCPP charger without a setup.
+	EditsOmitHardwareMaximums = Behavior(Version5)
+	// SetupsProveNoAnswer holds a restored depot for an OCPP charger whose ceilings are an estimate again after its setup.
+	SetupsProveNoAnswer = Behavior(Version5)
 	// EqualControllerShares knows neither ACTION_SET_SHARE nor idle_percents, so each controller has the same share of the depots.
 	EqualControllerShares = Behavior(Version5)
 	// EditsRepeatRules sends all rules and planning items of a depot again with each edit.

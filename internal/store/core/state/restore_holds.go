@@ -130,6 +130,16 @@ func (s *State) extendHold(depotID string, arrivingChargerIDs []string, missing 
 	s.effects.DirectoryChanged = true
 }
 
+// isChargerEvidence reports whether r shows that the charger in the slot with index has answered since the restore, which has withdrawn each setup.
+// The end of a delegation makes the record an estimate again, and no OCPP charger gets the grant that would end that while its depot is held.
+func (s *State) isChargerEvidence(d *fleet.Depot, index int, r *fleet.Record) bool {
+	return r.HasAnswered() || r.IsResponsive && r.IsConfigured && index < d.ActiveCount && !s.isReplaying(migrate.SetupsProveNoAnswer)
+}
+
+func (s *State) lacksChargerEvidence(d *fleet.Depot, index int) bool {
+	return d.LacksAnswer(index) && !s.isChargerEvidence(d, index, &d.Records[index])
+}
+
 // recordChargerEvidence precedes the storing of written.
 func (s *State) recordChargerEvidence(target *fleet.Depot, written []*wire.ChargerRecord) {
 	if len(s.holds) == 0 {
@@ -137,7 +147,7 @@ func (s *State) recordChargerEvidence(target *fleet.Depot, written []*wire.Charg
 	}
 	var reboundIndexes []uint32
 	for _, encoded := range written {
-		if next := fleet.DecodeRecord(encoded); next.HasAnswered() && !target.Records[encoded.Index].HasAnswered() {
+		if next := fleet.DecodeRecord(encoded); s.isChargerEvidence(target, int(encoded.Index), &next) && !s.isChargerEvidence(target, int(encoded.Index), &target.Records[encoded.Index]) {
 			s.effects.reportedDepotIDs = append(s.effects.reportedDepotIDs, target.ID)
 		}
 		if len(encoded.DeviceId) > 0 && len(target.GetBinding(int(encoded.Index)).DeviceID) == 0 {
@@ -183,7 +193,7 @@ func (s *State) findMissingEvidence(hold *wire.RestoreHold) *wire.HeldDepot {
 	layout := d.DecodeLayout()
 	missing.UnprovenChargerIds = slices.Clone(hold.ReboundChargerIds)
 	for index, slot := range layout.Slots {
-		if d.LacksAnswer(index) {
+		if s.lacksChargerEvidence(d, index) {
 			missing.SilentChargerIds = insertSorted(missing.SilentChargerIds, slot.GetChargerID())
 		}
 		// A charger reports its firmware only when it boots, and the restore may have lost that boot.
@@ -207,7 +217,7 @@ func (s *State) findMissingEvidence(hold *wire.RestoreHold) *wire.HeldDepot {
 
 func (s *State) hasAllEvidence(d *fleet.Depot, hold *wire.RestoreHold) bool {
 	for index := range d.Records {
-		if d.LacksAnswer(index) {
+		if s.lacksChargerEvidence(d, index) {
 			return false // This usual case needs no layout.
 		}
 	}

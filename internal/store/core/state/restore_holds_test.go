@@ -283,6 +283,23 @@ func TestRestoreWithdrawsEachOCPPSetupUnlessItIsComplete(t *testing.T) {
 	assert.Empty(t, h.state.ListDisabledTokenIDs())
 }
 
+// The end of a site's delegation makes each of its records an estimate again.
+func TestOCPPChargerThatHasHadASetupSinceTheRestoreHoldsNoDepot(t *testing.T) {
+	for _, isConfigured := range []bool{false, true} {
+		h, north := newStationHarness(t)
+		h.writeRecord("north", "n1", &wire.ChargerRecord{DeviceId: []byte("station"), Responsive: true, IsConfigured: true})
+		h.restoreAfter(func() {})
+		for _, charger := range north.Chargers[1:] {
+			h.answerChargers("north", charger.Id)
+		}
+		h.requireSaved(newConfirmWrite("recovery"))
+		for _, isResponsive := range []bool{false, true} {
+			h.writeRecord("north", "n1", &wire.ChargerRecord{Responsive: isResponsive, IsConfigured: isConfigured, IsEstimate: true, LimitCeilingAmps: 32})
+			assert.Equal(t, isConfigured && isResponsive, h.state.GetHeldDepotCount() < 2, "IsConfigured %v, Responsive %v", isConfigured, isResponsive)
+		}
+	}
+}
+
 func TestRestoreThatMayLackWritesRevivesNoToken(t *testing.T) {
 	h := newFleetHarness(t)
 	h.restoreAfter(func() { h.requireSaved(newRevokeWrite("admin", "safety")) })
