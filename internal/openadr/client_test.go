@@ -179,10 +179,10 @@ func TestReportKeepsItsMarkAfterARestartAndWithoutAMeter(t *testing.T) {
 			require.NoError(t, c.pollReports(t.Context()))
 			w.depot.ConnectedCount, c.reporter = 1, reporter{}
 			require.NoError(t, c.pollReports(t.Context()))
-			assert.True(t, w.reports[0].isIncomplete())
+			assert.NotEmpty(t, w.reports[0].findIncompleteIntervals())
 			time.Sleep(reportDelay)
 			require.NoError(t, c.pollReports(t.Context()))
-			assert.Equal(t, maxBaseLoadAmps > 0, w.reports[0].isIncomplete())
+			assert.Equal(t, maxBaseLoadAmps > 0, len(w.reports[0].findIncompleteIntervals()) > 0)
 		})
 	}
 }

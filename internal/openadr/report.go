@@ -22,6 +22,14 @@ type report struct {
 type resourceReport struct {
 	Name      string     `json:"resourceName"`
 	Intervals []interval `json:"intervals"`
+	// gapIndices are those of the intervals whose records have a gap. A report from the server has none.
+	gapIndices []int
+}
+
+// intervalKey identifies an interval of a report.
+type intervalKey struct {
+	resourceName string
+	index        int
 }
 
 // The values of DATA_QUALITY. An interval without that payload is complete and measured.
@@ -31,10 +39,26 @@ const (
 	qualityEstimated = "ESTIMATED"
 )
 
-// isIncomplete reports whether the report may lack energy.
-func (r *report) isIncomplete() bool {
-	return slices.ContainsFunc(r.listPayloads(), func(p payload) bool {
+// findIncompleteIntervals returns the set of those that are marked as lacking energy.
+func (r *report) findIncompleteIntervals() map[intervalKey]bool {
+	isMark := func(p payload) bool {
 		return p.Type == typeDataQuality && slices.Contains(p.Values, any(qualityMissing))
+	}
+	keys := map[intervalKey]bool{}
+	for _, resource := range r.Resources {
+		for index, reported := range resource.Intervals {
+			if slices.ContainsFunc(reported.Payloads, isMark) {
+				keys[intervalKey{resource.Name, index}] = true
+			}
+		}
+	}
+	return keys
+}
+
+// hasUnmarkedGap reports whether r has a gap in an interval that marked lacks.
+func (r *report) hasUnmarkedGap(marked map[intervalKey]bool) bool {
+	return slices.ContainsFunc(r.Resources, func(resource resourceReport) bool {
+		return slices.ContainsFunc(resource.gapIndices, func(index int) bool { return !marked[intervalKey{resource.Name, index}] })
 	})
 }
 
@@ -72,9 +96,9 @@ func (d depotEnergy) measureSelectedTime(whole period) (duration time.Duration) 
 
 func buildResourceReport(name, payloadType string, intervals []datedInterval, depots ...depotEnergy) resourceReport {
 	resource := resourceReport{Name: name}
-	for _, dated := range intervals {
+	for index, dated := range intervals {
 		var sumWatts, estimatedWh int64
-		isIncomplete := false
+		isIncomplete, hasGap := false, false
 		for _, recorded := range depots {
 			unmeteredDuration := recorded.measureSelectedTime(dated.period)
 			if unmeteredDuration == 0 {
@@ -84,6 +108,7 @@ func buildResourceReport(name, payloadType string, intervals []datedInterval, de
 				if covered := (period{quarter.Start, quarter.Start.Add(recordInterval)}); !dated.overlaps(covered) || recorded.measureSelectedTime(covered) == 0 {
 					continue
 				}
+				hasGap = hasGap || quarter.HasGap
 				if sumWatts, estimatedWh = sumWatts+quarter.TotalWatts, estimatedWh+quarter.EstimatedWh; quarter.BaseLoadWatts != nil {
 					unmeteredDuration -= recordInterval
 				}
@@ -95,7 +120,10 @@ func buildResourceReport(name, payloadType string, intervals []datedInterval, de
 			value /= duration.Hours()
 		}
 		payloads := []payload{{payloadType, []any{value}}}
-		if isIncomplete {
+		if hasGap {
+			resource.gapIndices = append(resource.gapIndices, index)
+		}
+		if isIncomplete || hasGap {
 			payloads = append(payloads, payload{typeDataQuality, []any{qualityMissing}})
 		} else if estimatedWh > 0 {
 			payloads = append(payloads, payload{typeDataQuality, []any{qualityEstimated}})

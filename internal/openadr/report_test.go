@@ -92,3 +92,42 @@ func TestReportHasTheMeanPowerOrTheEnergyOfEachInterval(t *testing.T) {
 	recorded[0].EstimatedWh = 1
 	assert.Contains(t, buildResourceReport("north", "USAGE", intervals, depot).Intervals[0].Payloads, payload{typeDataQuality, []any{qualityEstimated}})
 }
+
+// buildTestReport has two quarters with the same energy.
+func buildTestReport(isOffline, firstHasGap bool) *report {
+	start := testNow.Truncate(time.Hour)
+	depot := depotEnergy{RecordedDepot: client.RecordedDepot{Periods: []client.RecordedPeriod{{From: start, Until: distantFuture}}}, isIncomplete: isOffline}
+	var intervals []datedInterval
+	for index := range 2 {
+		quarter := client.EnergyInterval{Start: start.Add(time.Duration(index) * recordInterval), TotalWatts: 4000}
+		quarter.HasGap = firstHasGap && index == 0
+		depot.intervals = append(depot.intervals, quarter)
+		intervals = append(intervals, datedInterval{interval: &interval{}, period: period{quarter.Start, quarter.Start.Add(recordInterval)}})
+	}
+	return &report{Resources: []resourceReport{buildResourceReport("north", "USAGE", intervals, depot)}}
+}
+
+func TestOnlyTheIntervalOfAQuarterWithAGapIsMarkedAsMissing(t *testing.T) {
+	intervals, usage := buildTestReport(false, true).Resources[0].Intervals, payload{"USAGE", []any{1.0}}
+	assert.Equal(t, []payload{usage, {typeDataQuality, []any{qualityMissing}}}, intervals[0].Payloads)
+	assert.Equal(t, []payload{usage}, intervals[1].Payloads)
+}
+
+func TestGapCorrectsTheMarksOfAReportWithTheSameValues(t *testing.T) {
+	complete, offline, gap, offlineWithGap := buildTestReport(false, false), buildTestReport(true, false), buildTestReport(false, true), buildTestReport(true, true)
+	for name, test := range map[string]struct {
+		previous, built *report
+		expected        bool
+	}{
+		"a gap is recorded later":              {complete, gap, true},
+		"a gap is recorded during an outage":   {complete, offlineWithGap, true},
+		"an outage ends with a gap":            {offline, gap, true},
+		"an outage ends without one":           {offline, complete, true},
+		"the gap is reported already":          {gap, gap, false},
+		"an outage covers the gap":             {offline, offlineWithGap, false},
+		"a later outage":                       {complete, offline, false},
+		"a later outage beside an earlier gap": {gap, offlineWithGap, false},
+	} {
+		assert.Equal(t, test.expected, (&reporter{}).needsCorrection(test.previous, test.built), name)
+	}
+}

@@ -183,11 +183,18 @@ func (c *Client) sendEventReports(ctx context.Context, eventID string, due []due
 
 // needsCorrection reports whether built must replace previous.
 func (r *reporter) needsCorrection(previous, built *report) bool {
-	if !previous.hasSameValues(built) {
+	previousMarks, builtMarks := previous.findIncompleteIntervals(), built.findIncompleteIntervals()
+	if !previous.hasSameValues(built) || built.hasUnmarkedGap(previousMarks) {
 		return slices.EqualFunc(previous.Resources, built.Resources, func(a, b resourceReport) bool { return a.Name == b.Name })
 	}
+	// An outage that has begun since marks the earlier intervals too, although it has taken nothing from them.
+	for key := range builtMarks {
+		if !previousMarks[key] {
+			return false
+		}
+	}
 	// A charger may have returned just before the polls began.
-	return previous.isIncomplete() && !built.isIncomplete() && time.Since(r.observedSince) >= reportDelay
+	return len(builtMarks) < len(previousMarks) && time.Since(r.observedSince) >= reportDelay
 }
 
 func (c *Client) listSentReports(ctx context.Context, eventID string) (map[string]*report, error) {
