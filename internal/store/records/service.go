@@ -207,6 +207,8 @@ func (s service) checkCommand(ctx context.Context, caller pki.Peer, clientID uin
 	if caller.Role == pki.RoleSite {
 		if err := confineSiteCommand(s.store.config.Control, caller.DepotID, command); errors.Is(err, errSiteAhead) {
 			return refuse(wire.RecordResult_CODE_UNAVAILABLE, err)
+		} else if errors.Is(err, errClaimEnded) {
+			return refuse(wire.RecordResult_CODE_FENCED, err)
 		} else if err != nil {
 			return refuse(wire.RecordResult_CODE_DENIED, err)
 		}

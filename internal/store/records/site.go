@@ -49,10 +49,7 @@ func (s *Store) paceSite(ctx context.Context, caller pki.Peer, sizeBytes int) er
 // are now in other depots, of which the site may report only what it has seen before their move.
 func confineSiteCommand(control Control, depotID string, command *wire.RecordCommand) error {
 	if billing := command.GetBilling(); billing.GetClaim() != nil {
-		if isInDepot, _ := control.LocateCharger(billing.ChargerId, depotID); !isInDepot {
-			return fmt.Errorf("charger_id %q is not in the depot %q", billing.ChargerId, depotID)
-		}
-		return nil
+		return checkSiteBilling(control, depotID, billing)
 	}
 	if energy := command.GetEnergy(); energy != nil {
 		energy.MovedConnectors = nil
@@ -84,6 +81,21 @@ func confineSiteCommand(control Control, depotID string, command *wire.RecordCom
 		return checkSiteReport(control, depotID, events, latestMicros)
 	}
 	return errors.New("a site may send only billing commands with a claim, and reports")
+}
+
+// errClaimEnded makes a site release its claim on the queue of a charger that has left its depot. No gateway takes that queue before.
+var errClaimEnded = errors.New("the site's claim has ended")
+
+// checkSiteBilling lets a site finish its attempt and release its claim for any charger. Both affect only what that claim holds.
+func checkSiteBilling(control Control, depotID string, command *wire.BillingCommand) error {
+	if isInDepot, _ := control.LocateCharger(command.ChargerId, depotID); isInDepot || command.GetFinishAttempt() != nil || command.GetReleaseQueue() != nil {
+		return nil
+	}
+	err := fmt.Errorf("charger_id %q is not in the depot %q", command.ChargerId, depotID)
+	if command.GetClaimQueue() == nil {
+		return fmt.Errorf("%w: %w", errClaimEnded, err)
+	}
+	return err
 }
 
 // repriceSiteReport applies the tariffs that an offline site has not heard of. A time for which the control state has none gets no price.
