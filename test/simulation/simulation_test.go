@@ -28,6 +28,8 @@ const (
 	defaultScheduleCount = 1000
 	traceTailLineCount   = 60
 	safetyProperties     = "P1,P3,P5,panic"
+	// A held update is a fault that the checks of P8 do not know, and stops vehicles as a blocked path does.
+	slowSessionProperties = safetyProperties + ",P4,history,status,ceilings,admission"
 )
 
 // testOptions is indexed by the name of a test.
@@ -59,6 +61,12 @@ var testOptions = map[string]Options{
 	"TestSitePlanSchedules":   {HasSites: true, HasOfflineLimits: true, HasDepartures: true},
 
 	"TestSiteChangingTotalSchedules": {HasSites: true, HasOfflineLimits: true, HasChangingTotals: true, Features: Features{HasTotals: true}},
+
+	"TestSlowSessionSchedules/any":    {HasSlowSessions: true, Properties: slowSessionProperties},
+	"TestSlowSessionSchedules/meters": {HasSlowSessions: true, Properties: slowSessionProperties, Features: Features{HasMeters: true}},
+	"TestSlowSessionSchedules/totals": {HasSlowSessions: true, Properties: slowSessionProperties, Features: Features{HasTotals: true}},
+	"TestSlowSessionSchedules/edits":  {HasSlowSessions: true, Properties: slowSessionProperties, Features: Features{HasEdits: true}},
+	"TestSlowSessionSchedules/sites":  {HasSlowSessions: true, Properties: slowSessionProperties, HasSites: true, HasOfflineLimits: true},
 
 	"TestLateEditSchedules": {HasSlowSessions: true, HasLateEdits: true, Features: Features{HasEdits: true}},
 

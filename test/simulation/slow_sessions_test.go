@@ -48,17 +48,9 @@ func TestLateSettleTimeSchedules(t *testing.T) {
 }
 
 func TestSlowSessionSchedules(t *testing.T) {
-	for name, options := range map[string]Options{
-		"any":    {},
-		"meters": {Features: Features{HasMeters: true}},
-		"totals": {Features: Features{HasTotals: true}},
-		"edits":  {Features: Features{HasEdits: true}},
-		"sites":  {HasSites: true, HasOfflineLimits: true},
-	} {
+	for _, name := range []string{"any", "meters", "totals", "edits", "sites"} {
 		t.Run(name, func(t *testing.T) {
-			// A held update is a fault that the checks of P8 do not know, and stops vehicles as a blocked path does.
-			options.HasSlowSessions, options.Properties = true, safetyProperties+",P4,history,status,ceilings,admission"
-			result := checkSchedules(t, (*scheduleCount+19)/20, options)
+			result := checkSchedules(t, (*scheduleCount+19)/20, getTestOptions(t, t.Name()))
 			if *scheduleCount >= defaultScheduleCount {
 				require.NotContains(t, []int{result.ActionCounts["early cap or reading"], result.ActionCounts["early confirmation"]}, 0)
 			}

@@ -34,7 +34,8 @@ var sweepPercents = map[string]uint64{
 	"TestGridMeterSchedules": 2, "TestLateEditSchedules": 3,
 	"TestPlanSchedules": 10, "TestPlanTotalSchedules": 2, "TestPlanOfflineSchedules": 2,
 	"TestSiteSchedules": 10, "TestSiteOutageSchedules": 2, "TestSiteOCPPSchedules": 2, "TestSiteTotalSchedules": 2, "TestSiteEditSchedules": 3, "TestSitePlanSchedules": 1, "TestSiteMeterSchedules": 2,
-	"TestSiteChangingTotalSchedules": 2,
+	"TestSiteChangingTotalSchedules": 2, "TestLeaseOverloadQuirkSchedules": 1,
+	"TestSlowSessionSchedules/any": 1, "TestSlowSessionSchedules/meters": 1, "TestSlowSessionSchedules/totals": 1, "TestSlowSessionSchedules/edits": 1, "TestSlowSessionSchedules/sites": 1,
 }
 
 func TestSweep(t *testing.T) {
