@@ -36,6 +36,7 @@ var knownFaults = map[string]knownFault{
 	"retirement before a confirmation":           {Features{HasSecondPath: true}, (*world).runRetirementBeforeConfirmation, PropertyNoStop, "stops its vehicle"},
 	"step of a cap that a restore has lost":      {Features{HasSecondPath: true}, (*world).runStepOfLostCap, PropertyNoStop, "stops its vehicle"},
 	"step of a total after demand has moved":     {Features{HasTotals: true}, (*world).runDemandMoveBeforeConfirmation, PropertyNoStop, "stops its vehicle"},
+	"takeover just after a restore":              {Features{HasTotals: true}, (*world).runTakeoverJustAfterRestore, PropertyNoStop, "stops its vehicle"},
 	"stopped meter before a confirmation":        {Features{HasMeters: true}, (*world).runStoppedMeterBeforeConfirmation, PropertyNoStop, "stops its vehicle"},
 	"return of OCPP chargers after a restore":    {Features{HasOCPP: true}, (*world).runReturnOfStations, PropertyNoStop, "is sent 0 A"},
 }

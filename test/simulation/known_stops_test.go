@@ -47,6 +47,18 @@ func (w *world) runRestoreWithoutWitness() {
 	w.runRestoreThatKeepsLeases()
 }
 
+// runTakeoverJustAfterRestore ends an owner whose first grants have a step to 0 A, because the neighbours' steps were still
+// unknown. Its successor cannot tell that step from one of a lost cap (S15).
+func (w *world) runTakeoverJustAfterRestore() {
+	w.saveBindingCap("boundary", 26, 30*time.Second)
+	w.runUntil(w.now + 5*time.Second)
+	w.takeBackup()
+	w.restoreBackup()
+	w.runUntil(w.now + w.drawDuration(0, 4*w.maxRoundTrip))
+	w.forceTakeover()
+	w.runUntil(w.now + raceDuration)
+}
+
 // runDemandMoveBeforeConfirmation frees the current of a scheduled total, for which no step may rise (S15).
 func (w *world) runDemandMoveBeforeConfirmation() {
 	w.saveBindingCap("boundary", 14, 30*time.Second)
