@@ -8,11 +8,11 @@ A paused controller's gaps listed the caps and risks that it saw when it woke up
 **Cause.** [Every superseded change](late-events-become-a-gap.md) of a late report became a gap. But `unconfirmed` describes only the former owner's link, its view after the takeover is no state of the depot, and the start of a session ends the one before it.
 A successor waited for the former owners only if its own first report had met the outage.
 
-**Fix.** None of the three is listed, nor a demand that it sees after the charger has answered its successor. The second covers conditions, caps and risks from 5 s before the successor's first report on, a time of which only the net changes are events.
+**Fix.** None of the three is listed, nor a charger's state that it sees after its successor has reported that charger. A controller that had been paused for 36 s repeated an arrival that way. The second covers conditions, caps and risks from 5 s before the successor's first report on, a time of which only the net changes are events.
 The end of a session is still listed if a gap has its start, for which the store keeps a charger's last late state. That end now has its vehicle too.
 An epoch's first events wait until 4 s after any report of the process has been delayed by 2 s.
 
-**Test.** `TestFormerOwnersLostLinkIsNoGap`, `TestFormerOwnersViewOfATakeoverIsNoGap`, `TestDemandThatAFormerOwnerSeesAfterItsSuccessorIsNoGap`, `TestLateEndIsAGapUnlessTheSuccessorHasLoggedIt`, `TestLateEndFollowsItsStartInAnEarlierReport`, `TestEpochThatStartsJustAfterAnOutageWaitsForTheFormerOwner`.
+**Test.** `TestFormerOwnersLostLinkIsNoGap`, `TestFormerOwnersViewOfATakeoverIsNoGap`, `TestVehicleThatAFormerOwnerSeesAfterItsSuccessorIsNoGap`, `TestLateEndIsAGapUnlessTheSuccessorHasLoggedIt`, `TestLateEndFollowsItsStartInAnEarlierReport`, `TestEpochThatStartsJustAfterAnOutageWaitsForTheFormerOwner`.
 
 **Cost.** One more key for each depot, and one for a charger whose late state is open. The first events of an epoch that starts just after an outage are up to 4 s later.
 

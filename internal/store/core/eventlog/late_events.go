@@ -38,15 +38,10 @@ func (a *application) isViewOfDeposedOwner(reported *wire.DepotEvent) bool {
 
 // isCoveredBySuccessor is true if stored, the later owner's state, leaves nothing of reported to tell.
 func (a *application) isCoveredBySuccessor(stored, reported *wire.DepotEvent) bool {
-	if reported.Kind == wire.DepotEvent_KIND_PLUG && reported.Instance == 0 {
-		hasEndedSession := reported.State == "" && stored.Instance != 0
-		// A charger that has answered an owner tells earlier ones nothing more.
-		isOutdatedDemand := a.isLate && stored.Epoch > a.report.Epoch && reported.UnixMicros > stored.UnixMicros
-		if hasEndedSession || isOutdatedDemand {
-			return true
-		}
-	}
-	return len(a.listChanges(stored, reported)) == 0
+	hasEndedSession := reported.Kind == wire.DepotEvent_KIND_PLUG && reported.State == "" && stored.Instance != 0
+	// A charger that has answered an owner tells earlier ones nothing more. One that has been paused still has its last Status.
+	isOutdated := a.isLate && stored.Epoch > a.report.Epoch && reported.UnixMicros > stored.UnixMicros
+	return hasEndedSession || isOutdated || len(a.listChanges(stored, reported)) == 0
 }
 
 // keepLateChange takes a reported state whose subject has a newer one, stored.

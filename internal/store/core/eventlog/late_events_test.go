@@ -56,11 +56,11 @@ func TestFormerOwnersViewOfATakeoverIsNoGap(t *testing.T) {
 	}
 }
 
-func TestDemandThatAFormerOwnerSeesAfterItsSuccessorIsNoGap(t *testing.T) {
+func TestVehicleThatAFormerOwnerSeesAfterItsSuccessorIsNoGap(t *testing.T) {
 	for observedAt, expected := range map[time.Duration][]string{59 * time.Second: {"gap"}, 61 * time.Second: nil} {
 		f := newLateFixture(t)
 		f.report.UnixMicros = observedAt.Microseconds()
-		f.sendStates(newPlug("a", "plugged", 0, ""))
+		f.sendStates(newPlug("a", "plugged", 0, ""), newPlug("a", "plugged", 7, "van-7"))
 		assert.Equal(t, expected, f.takeEvents(), observedAt)
 	}
 }
