@@ -47,6 +47,34 @@ The first version gave all such vehicles one urgency, so that those which were c
 
 So the count on the reference nights has not returned. Choosing among equal variants by those six would only fit their noise. One that subtracts the margin from the unusable remainders left 110 short there, and 1,045 on the 100 nights. It was not taken.
 
+## The noise of the reference nights
+
+At aab17d6e they leave 114 short. Scaling each declared need by a random factor from 0.995 to 1.005 gives nights that no planner should tell apart. Through the reconciler:
+
+| Planner | Short: unchanged; three such copies | Mean: short; stranded; missing kWh |
+|---|---|---|
+| v0.5.0 | 104; 110, 105, 104 | 105.8; 87.5; 7,451 |
+| aab17d6e | 114; 107, 110, 108 | 109.8; 85.0; 7,320 |
+
+So noise moves the count by up to 7, and about 4 of the difference may be real. Fewer are stranded and less is missing in every copy.
+
+To look for its cause, the errors of the declarations were shuffled among each night's vehicles 8 times. These are the means on the allocator alone, where the standard error of the count is about 1:
+
+| Variant | Short; stranded; missing kWh |
+|---|---|
+| v0.5.0 | 112.9; 87.0; 7,333 |
+| aab17d6e | 112.9; 86.9; 7,181 |
+| Without `keepForecasts` | 114.0; 86.4; 7,137 |
+| With the unusable remainders in the flows | 113.2; 86.6; 7,175 |
+| With an accepted rate rounded up, as in v0.5.0 | 113.0; 87.5; 7,175 |
+| Without the phases' weights | 112.0; 88.4; 7,360 |
+| With the taper's margin of 45 minutes | 112.1; 87.6; 7,229 |
+| Without `hopelessMinutes`; with 30 | 112.1; 86.5; 7,148 and 110.5; 87.6; 7,458 |
+| With a margin of 4% in the shedding | 113.6; 87.9; 7,242 |
+
+No reverted change wins anything beyond that error. The only variant that does, 30 `hopelessMinutes`, leaves 4% more energy missing, and was not taken.
+If the difference is real, it arises between the reconciler and the planner. That was not searched.
+
 ## False alarms
 
 `is_infeasible` was set at some time on 8 of 100 feasible nights at 92%. Its deviation took the errors of the needs for independent, although an error of the calibration is the same in all.
