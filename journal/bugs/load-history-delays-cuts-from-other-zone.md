@@ -19,6 +19,14 @@ The slowest cut of the first case, on four shared cores:
 | **And 32 KiB more only for the control log** | 0.75 and 0.75 s |
 | 16 KiB instead | 0.88 and 0.82 s |
 
+With the fix, three more runs had 0.77 to 0.82 s, and three of the second case 0.64 to 0.99 s.
+
+| `chaos --scale 0.03 --rate 500 --meters --zone-rate 4` with | Result |
+|---|---|
+| 70 ms, 0.1% loss and 2 ms between the near zones, seed 71, after the first step | 16 faults, no violation |
+| 40 ms, 0.5% loss and 5 ms, seed 72, beside two other clusters | 14 faults. After the eighth, a one-way partition of the leader, changes took 1.3 s |
+| Its first 105 s again, side by side with the bypass | No violation. That fault had 0.77 s, and 0.55 s with the bypass |
+
 ## What remains
 
 - The slowest cuts of the second case now wait for the applier, which took 0.6 to 0.9 s for 100,000 new rules while three stores shared four cores. One run beside a compiler had 1.32 s. See [large work](../large-work.md#what-remains).
