@@ -164,7 +164,9 @@ type OcppGrant struct {
 	// With is_setup: a cap will rely on the charger once the setup is complete.
 	EarnsTrust bool `protobuf:"varint,13,opt,name=earns_trust,json=earnsTrust,proto3" json:"earns_trust,omitempty"`
 	// The id tag under which the gateway restarts a transaction that a limit has ended, or empty.
-	ResumeIdTag   string `protobuf:"bytes,14,opt,name=resume_id_tag,json=resumeIdTag,proto3" json:"resume_id_tag,omitempty"`
+	ResumeIdTag string `protobuf:"bytes,14,opt,name=resume_id_tag,json=resumeIdTag,proto3" json:"resume_id_tag,omitempty"`
+	// The store has a completed setup of the charger, on which the owner relies (O6).
+	IsTrusted     bool `protobuf:"varint,15,opt,name=is_trusted,json=isTrusted,proto3" json:"is_trusted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,6 +304,13 @@ func (x *OcppGrant) GetResumeIdTag() string {
 		return x.ResumeIdTag
 	}
 	return ""
+}
+
+func (x *OcppGrant) GetIsTrusted() bool {
+	if x != nil {
+		return x.IsTrusted
+	}
+	return false
 }
 
 // OcppBootAcceptance lets the gateway answer a BootNotification, because the store
@@ -1639,7 +1648,7 @@ var File_ampgrant_charger_v1_ocpp_proto protoreflect.FileDescriptor
 
 const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\n" +
-	"\x1eampgrant/charger/v1/ocpp.proto\x12\x13ampgrant.charger.v1\x1a#ampgrant/charger/v1/connector.proto\"\xe4\x04\n" +
+	"\x1eampgrant/charger/v1/ocpp.proto\x12\x13ampgrant.charger.v1\x1a#ampgrant/charger/v1/connector.proto\"\x83\x05\n" +
 	"\tOcppGrant\x12=\n" +
 	"\bencoding\x18\x01 \x01(\v2!.ampgrant.charger.v1.OcppEncodingR\bencoding\x12\x16\n" +
 	"\x06anchor\x18\x02 \x01(\x03R\x06anchor\x12\x19\n" +
@@ -1658,7 +1667,9 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\fchecks_guard\x18\f \x01(\bR\vchecksGuard\x12\x1f\n" +
 	"\vearns_trust\x18\r \x01(\bR\n" +
 	"earnsTrust\x12\"\n" +
-	"\rresume_id_tag\x18\x0e \x01(\tR\vresumeIdTag\"?\n" +
+	"\rresume_id_tag\x18\x0e \x01(\tR\vresumeIdTag\x12\x1d\n" +
+	"\n" +
+	"is_trusted\x18\x0f \x01(\bR\tisTrusted\"?\n" +
 	"\x12OcppBootAcceptance\x12)\n" +
 	"\x10firmware_version\x18\x01 \x01(\tR\x0ffirmwareVersion\"\xc7\x02\n" +
 	"\fOcppEncoding\x12,\n" +

@@ -40,6 +40,7 @@ func (m *OcppGrant) CloneVT() *OcppGrant {
 	r.ChecksGuard = m.ChecksGuard
 	r.EarnsTrust = m.EarnsTrust
 	r.ResumeIdTag = m.ResumeIdTag
+	r.IsTrusted = m.IsTrusted
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -431,6 +432,9 @@ func (this *OcppGrant) EqualVT(that *OcppGrant) bool {
 		return false
 	}
 	if this.ResumeIdTag != that.ResumeIdTag {
+		return false
+	}
+	if this.IsTrusted != that.IsTrusted {
 		return false
 	}
 	if this.IsDelegated != that.IsDelegated {
@@ -1082,6 +1086,16 @@ func (m *OcppGrant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.IsTrusted {
+		i--
+		if m.IsTrusted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
 	}
 	if len(m.ResumeIdTag) > 0 {
 		i -= len(m.ResumeIdTag)
@@ -2566,6 +2580,9 @@ func (m *OcppGrant) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsTrusted {
+		n += 2
+	}
 	if m.IsDelegated {
 		n += 3
 	}
@@ -3408,6 +3425,26 @@ func (m *OcppGrant) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ResumeIdTag = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTrusted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTrusted = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsDelegated", wireType)
