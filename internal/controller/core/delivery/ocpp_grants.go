@@ -283,6 +283,7 @@ func (o *ocpp) buildGrant(now unit.Instant, terms ledger.Profile, from anchor) (
 			RequiresGuard:       o.requiresGuard(),
 			NeedsGuard:          o.needsGuard,
 			ChecksGuard:         o.limitMismatch != nil && o.limitMismatch.wasConfigured && o.mayBeExplainedByStart(o.limitMismatch),
+			IsTrusted:           o.Authority.IsTrusted(),
 			EarnsTrust:          o.distrust == "",
 			StorageReceipt:      o.storageReceipt,
 			ResumeIdTag:         config.ResumeIDTag,

@@ -235,11 +235,12 @@ func (s *Session) clearLeaseLevelUnderCopy(skip func()) {
 
 // clearLeaseLevelUnderGuard is for a charger that has had no copy of the lease. It leaves the charger at the
 // guard's 0 A for a moment, so under a higher limit it is skipped unless a cap will rely on the charger.
+// It is also skipped if only a restore has withdrawn a setup that an owner relied on during this connection.
 func (s *Session) clearLeaseLevelUnderGuard() {
 	g, criteria, isSent := &s.grants, s.selectLevel(profile.LeaseLevel), false
 	removal := s.newClearCall(criteria)
 	removal.prepare = func(now time.Time) bool {
-		if isSent = !s.hasOwnLeaseLevel() && (g.accepted.LimitAmps == 0 || g.highest.Ocpp.EarnsTrust); isSent {
+		if isSent = !s.hasOwnLeaseLevel() && (g.accepted.LimitAmps == 0 || g.highest.Ocpp.EarnsTrust && g.trustedPurpose == ""); isSent {
 			if !g.pauses.IsPaused(now) {
 				s.station.RecordPauseSending(now)
 			}

@@ -54,6 +54,8 @@ type grantState struct {
 	holdsTransactionDefault bool
 	// ownLeasePurpose is the purpose whose foreign profiles a setup has removed at the level of the lease, or empty.
 	ownLeasePurpose string
+	// trustedPurpose is that of this connection's latest grant with is_trusted. A grant with another purpose, or without requires_guard or earns_trust, empties it.
+	trustedPurpose string
 	// blockingCall is a call during which the charger has refused to take a grant, or nil.
 	blockingCall *call
 	pauses       profile.Pauses
@@ -103,6 +105,11 @@ func (s *Session) HandleGrant(now time.Time, grant *chargerpb.Grant) {
 	}
 	if !s.hasOwnLeaseLevel() {
 		g.ownLeasePurpose = "" // The CSMS may set profiles of a purpose that the lease does not have.
+	}
+	if purpose := profile.GetPurpose(s.config.Version, g.encoding.UsesTransactionDefault); grant.Ocpp.IsTrusted {
+		g.trustedPurpose = purpose
+	} else if purpose != g.trustedPurpose || !grant.Ocpp.RequiresGuard || !grant.Ocpp.EarnsTrust {
+		g.trustedPurpose = ""
 	}
 	s.advanceReading(now)
 	if !grant.Ocpp.IsSetup || previous.GetUsesTransactionDefault() != g.encoding.UsesTransactionDefault {

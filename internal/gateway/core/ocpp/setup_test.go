@@ -138,6 +138,43 @@ func TestSetupClearsTheLevelOfTheLeaseWhateverAReadingShows(t *testing.T) {
 	}
 }
 
+func TestSetupAfterARestoreStopsNoVehicleThatWasTrustedOnItsConnection(t *testing.T) {
+	trust := func(grant *chargerpb.OcppGrant) {
+		grant.IsSetup, grant.RequiresGuard, grant.IsTrusted = false, true, true
+	}
+	for name, test := range map[string]struct {
+		earlierGrants      []func(*chargerpb.OcppGrant)
+		expectedClearCount int
+	}{
+		"trusted":     {[]func(*chargerpb.OcppGrant){trust}, 0},
+		"no evidence": {[]func(*chargerpb.OcppGrant){func(grant *chargerpb.OcppGrant) { grant.IsSetup, grant.RequiresGuard = false, true }}, 1},
+		"lost trust":  {[]func(*chargerpb.OcppGrant){trust, func(grant *chargerpb.OcppGrant) { grant.EarnsTrust, grant.RequiresGuard = true, false }}, 1},
+		"distrust":    {[]func(*chargerpb.OcppGrant){trust, func(grant *chargerpb.OcppGrant) { grant.EarnsTrust = false }}, 1},
+		"other purpose": {[]func(*chargerpb.OcppGrant){trust, func(grant *chargerpb.OcppGrant) {
+			grant.Encoding, grant.EarnsTrust = grant.Encoding.CloneVT(), true
+			grant.Encoding.UsesTransactionDefault = true
+		}}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			forEachVersion(t, func(t *testing.T, version codec.Version) {
+				h := newHarness(t, version)
+				for _, change := range test.earlierGrants {
+					h.sendChangedGrant(change)
+				}
+				h.sent = nil
+				h.sendChangedGrant(func(grant *chargerpb.OcppGrant) {
+					grant.IsSetup, grant.EarnsTrust, grant.RequiresGuard = true, true, true
+				})
+				cleared := joinPayloads(selectCalls(h.sent, "ClearChargingProfile"))
+				require.Equal(t, test.expectedClearCount, strings.Count(cleared, `MaxProfile","stackLevel":1`), cleared)
+				require.True(t, h.status.Ocpp.IsSetUp)
+				h.requireLimit(20)
+				h.requireGuard()
+			})
+		})
+	}
+}
+
 func TestCutDuringASetupIsNotUndoneByTheCopyOfTheLease(t *testing.T) {
 	for callCount := range 8 {
 		h := newHarness(t, codec.Version16)
