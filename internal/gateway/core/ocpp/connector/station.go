@@ -215,7 +215,16 @@ func (c *Connector) ListPlugIDs() (ids []int32) {
 
 // IsOutdated reports whether message is of a vehicle that has left.
 func (c *Connector) IsOutdated(message Message) bool {
-	return message.IsQueued && message.OccurredAt.Before(c.departedAt)
+	return message.IsQueued && message.OccurredAt.Before(c.departedAt) || c.isEventOfDeparted(message)
+}
+
+// isEventOfDeparted goes by the id of a TransactionEvent, which the statuses can overtake by less than the age of a queued message.
+// An event from after the departure, unless it is the end, shows that the status was wrong.
+func (c *Connector) isEventOfDeparted(message Message) bool {
+	if message.EventType == "" || message.EventType == "Started" || c.departedID == "" || c.departedID == c.Transaction.ID {
+		return false
+	}
+	return message.GetTransactionID() == c.departedID && (message.EventType == "Ended" || !message.OccurredAt.Round(0).After(c.departedAt.Round(0)))
 }
 
 // PrecedesDemandEnd reports whether the status that has ended the demand has overtaken samples.

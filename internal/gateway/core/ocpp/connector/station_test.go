@@ -11,6 +11,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/connector"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/draft"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/profile"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/timer"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -126,5 +127,31 @@ func TestStopWhoseReportWaitsBehindARepeatedEventIsResumed(t *testing.T) {
 		f.HandleEvent(f.now, event)
 		f.run("stop:Remote")
 		require.Equal(t, expected, f.GetConnector(1).Transaction.Phase, "IsQueued %t", isQueued)
+	}
+}
+
+func TestRecentEventsOfADepartedVehicleInterruptNoTransactionOfTheNext(t *testing.T) {
+	for _, eventTypes := range [][]codec.Text{{"Ended"}, {"Updated", "Ended"}} {
+		f := newFixture(codec.Version201)
+		handleEvent := func(eventType codec.Text, occurredAt time.Time) {
+			report, err := codec.ParseReport(codec.Frame{Type: codec.TypeCall, Action: codec.ActionTransactionEvent, Payload: []byte(`{"eventType":"` + eventType +
+				`","evse":{"id":1},"transactionInfo":{"transactionId":"a","stoppedReason":"EVDisconnected"}}`)})
+			require.NoError(t, err)
+			f.HandleEvent(f.now, connector.Message{Report: report, OccurredAt: occurredAt})
+		}
+		f.run("Occupied")
+		handleEvent("Started", f.now)
+		f.now = f.now.Add(time.Minute)
+		f.run("Available")
+		departedAt := f.now
+		f.run("pause Occupied")
+		f.Step(f.now, connector.Conditions{HasBacklog: true, IsQueueBlocked: true}, &timer.Timer{})
+		f.Step(f.now, connector.Conditions{}, &timer.Timer{})
+		for _, eventType := range eventTypes {
+			handleEvent(eventType, departedAt)
+		}
+		c := f.GetConnector(1)
+		require.False(t, c.AwaitsResume(), eventTypes)
+		require.True(t, c.IsUnconfirmed(), "the next vehicle may have a transaction whose start still waits")
 	}
 }
