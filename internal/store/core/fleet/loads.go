@@ -127,6 +127,16 @@ func (d *Depot) SumResponsive(getAmps func(*Record, SlotLoad) int32) int32 {
 	})
 }
 
+// SumUncontrolledAmps returns the ceilings of the chargers that count at their hardware maximums whatever their limits are.
+func (d *Depot) SumUncontrolledAmps() int32 {
+	return d.SumRecords(func(r *Record, slot SlotLoad) int32 {
+		if !slot.isUncontrolled {
+			return 0
+		}
+		return r.LimitCeilingAmps
+	})
+}
+
 // ListWeights returns what one ampere of the depot counts against each limit of rule.
 func (d *Depot) ListWeights(rule *wire.Rule, firstLimit int) (weights []division.Weight) {
 	if rule.TotalMaxAmps != nil {

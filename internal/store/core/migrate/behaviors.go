@@ -149,6 +149,8 @@ const (
 	MeteredEditsKeepReports = Behavior(Version5)
 	// EditsOmitHardwareMaximums leaves it to the owner to raise the ceilings of an OCPP charger without a setup.
 	EditsOmitHardwareMaximums = Behavior(Version5)
+	// UncontrolledLoadsFreezeBudgets raises no budget while the hardware maximums of other depots' uncontrolled chargers fill the total.
+	UncontrolledLoadsFreezeBudgets = Behavior(Version5)
 	// SetupsProveNoAnswer holds a restored depot for an OCPP charger whose ceilings are an estimate again after its setup.
 	SetupsProveNoAnswer = Behavior(Version5)
 	// EqualControllerShares knows neither ACTION_SET_SHARE nor idle_percents, so each controller has the same share of the depots.

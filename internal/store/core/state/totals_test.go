@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/rulebook"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 func newTotal(amps int32) *wire.Rule {
@@ -518,4 +519,37 @@ func TestEditThatLeavesAnOCPPChargerWithoutASetupWithdrawsATotal(t *testing.T) {
 			require.Equal(t, test.isEnforced, h.readTotal().IsEnforced)
 		})
 	}
+}
+
+// newOverloadedTotalHarness has an OCPP charger in each depot that counts at 64 A, and raises a total from 10 A to 50 A. Only north has a vehicle.
+func newOverloadedTotalHarness(t *testing.T, trust string) *harness {
+	h := newFleetHarness(t)
+	vehicleCounts := map[string]int32{"north": 1}
+	for _, id := range []string{"north", "south"} {
+		depot := addOCPPCharger(newDepot(id), false)
+		depot.Chargers[0].Id, depot.Chargers[0].Ocpp.Trust, depot.Chargers[0].HardwareMaxAmps = id+"-bus", trust, 64
+		h.requireSaved(allowLoosening(newTopologyWrite(nil, depot)))
+		require.True(t, h.writeCeilings(id, id+"-bus", 64, 64, ""))
+	}
+	for _, totalAmps := range []int32{10, 50} {
+		h.requireSaved(newRuleWrite("utility", "feeder", newTotal(totalAmps)))
+		for _, id := range []string{"north", "south", "north", "south"} {
+			h.reportDemand(id, newDemand(64, vehicleCounts[id]), &wire.BudgetUsage{Version: h.getBudget(id).Version, HeldAmps: 64, FixedAmps: 64})
+		}
+	}
+	require.False(t, h.readTotal().IsEnforced)
+	return h
+}
+
+func TestExceededTotalRaisesABudgetOnlyWithinTheLoadOfUncontrolledChargers(t *testing.T) {
+	newOverloadedTotalHarness(t, "uncontrolled").requireBudgets(25, 25)
+	newOverloadedTotalHarness(t, "leased").requireBudgets(5, 5)
+}
+
+func TestBudgetsAboveUncontrolledChargersFollowTheirVehicles(t *testing.T) {
+	var failure error
+	if amps := *newOverloadedTotalHarness(t, "uncontrolled").getBudget("south").MaxAmps; amps >= 25 {
+		failure = fmt.Errorf("the depot without vehicles has %d A of 50 A", amps)
+	}
+	knownbug.ExpectFailure(t, t.Name(), "the depot without vehicles", failure)
 }

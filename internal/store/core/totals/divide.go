@@ -48,6 +48,8 @@ type BudgetEntry struct {
 	isDistant bool
 	// maxGoalAmps is the most that spare current may raise GoalAmps to.
 	maxGoalAmps int32
+	// uncontrolledAmps is the part of the depot's fixed current that no budget changes.
+	uncontrolledAmps int32
 	// isFirstDivision is set while migrate.FirstDivision is replayed.
 	isFirstDivision bool
 }
@@ -116,8 +118,12 @@ func (v *Divider) planBudgetsBy(list []*Total, newEstimate func(*fleet.Depot) *d
 				claim.PreviousAmps, hasPreviousAmps[claim] = previousAmps, true
 			}
 			isJoining := budget.RaisedVersion == 0 && !depot.Loads.HasForeignSlots
+			uncontrolledAmps := int32(0)
+			if budget.FixedAmps > budget.Amps && !depot.isOffline && !v.Fleet.IsReplaying(migrate.UncontrolledLoadsFreezeBudgets) {
+				uncontrolledAmps = min(depot.SumUncontrolledAmps(), budget.FixedAmps)
+			}
 			plan.Entries = append(plan.Entries, BudgetEntry{
-				Total: total, Budget: budget, weights: weights, claim: claim, maxGoalAmps: topology.MaxCircuitAmps,
+				Total: total, Budget: budget, weights: weights, claim: claim, maxGoalAmps: topology.MaxCircuitAmps, uncontrolledAmps: uncontrolledAmps,
 				isJoining: isJoining, isOffline: depot.isOffline, isDistant: isDistant, isFirstDivision: isFirstDivision,
 			})
 		}
@@ -286,9 +292,10 @@ func (e *BudgetEntry) raiseBudget(free division.Free, amps int32) {
 	}
 	// While the total is exceeded, a depot may use only what the others' holdings leave of it. A joining
 	// depot may use all that it holds, because a first budget of 0 A would stop its vehicles.
+	// A budget within uncontrolledAmps raises no exposure, and only changes the limits that those chargers are sent.
 	headroomAmps := free.GetHeadroom(e.weights)
 	if headroomAmps < 0 && !e.isJoining {
-		amps = min(amps, free.GetHeadroomWithout(e.weights, budget.HeldAmps))
+		amps = min(amps, max(free.GetHeadroomWithout(e.weights, budget.HeldAmps), e.uncontrolledAmps))
 		if amps <= budget.Amps || e.isFirstDivision {
 			return
 		}
