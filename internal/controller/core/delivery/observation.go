@@ -37,6 +37,8 @@ const (
 	NoStop StopKind = iota
 	// PossibleStop is for a vehicle at 0 A that may have charged until just now.
 	PossibleStop
+	// RefutedStop is a limit above 0 A on a later connection than the one that the owner has heard of first.
+	RefutedStop
 	// DatedStop has an Age.
 	DatedStop
 )

@@ -110,6 +110,7 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 	}
 	a.SkipFence()
 	previous := o.status
+	isLaterConnection := previous != nil && status.BootId > previous.BootId
 	if previous.GetBootId() != status.BootId {
 		previous = nil
 		o.startConnection(now, status)
@@ -145,13 +146,13 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 	if !a.HasIssuedGrant() && !a.IsUnconfirmed() { // The stored target may lack the predecessor's last increase.
 		o.GrantedAmps = max(o.GrantedAmps, min(o.Reported.LimitAmps, a.GetAccount().GetStandingLimit()))
 	}
-	o.IsLimitUnknown = o.accepted == nil || o.IsAwaiting()
+	o.IsLimitUnknown = o.accepted == nil || o.IsAwaiting() || o.predatesStoredConnection(status)
 	o.IsRefusing, o.HasStrandedVehicle = o.refusal != nil, status.Ocpp.HasStrandedVehicle
 	if o.ReportedUntil = o.acceptedUntil; o.IsRefusing {
 		o.Reported.LimitAmps, o.ReportedUntil = a.GetAccount().GetStandingLimit(), unit.DistantFuture
 	}
 	observation := o.readSample(now, previous)
-	observation.IsCurrent, observation.Stop = true, o.readStop()
+	observation.IsCurrent, observation.Stop = true, o.readStop(isLaterConnection)
 	o.updateTrust(now)
 	o.admission.isSendDue = true
 	isKnownIdle := status.Ocpp.Demand != chargerpb.OcppDemand_OCPP_DEMAND_UNKNOWN && !o.hasTransaction()
@@ -173,9 +174,12 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 }
 
 // readStop goes by the charger's state on a new connection, which shows no limit.
-func (o *ocpp) readStop() Stop {
+func (o *ocpp) readStop(isLaterConnection bool) Stop {
+	if isLaterConnection && o.Reported.LimitAmps > 0 && !o.IsLimitUnknown && !o.IsRefusing && !o.Authority.HasIssuedGrant() {
+		return Stop{Kind: RefutedStop}
+	}
 	isStopped := o.Reported.LimitAmps == 0 && !o.IsLimitUnknown || o.accepted == nil && o.status.Ocpp.IsSuspended
-	if isStopped && o.status.Ocpp.Demand == chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM && !o.Authority.HasIssuedGrant() {
+	if isStopped && o.status.Ocpp.Demand == chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM && !o.Authority.HasIssuedGrant() && !o.predatesStoredConnection(o.status) {
 		return Stop{Kind: PossibleStop}
 	}
 	return Stop{}

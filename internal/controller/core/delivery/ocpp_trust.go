@@ -147,7 +147,12 @@ func (o *ocpp) isInUse(status *chargerpb.Status) bool {
 }
 
 func (o *ocpp) takesHandover(status *chargerpb.Status) bool {
-	return status.Ocpp.Handover != nil && (o.isInUse(status) || status.BootId >= o.deviceState.HandoverConnectionId)
+	return status.Ocpp.Handover != nil && !o.predatesStoredConnection(status)
+}
+
+// predatesStoredConnection reports whether status is of a connection that a later one has replaced before this owner began.
+func (o *ocpp) predatesStoredConnection(status *chargerpb.Status) bool {
+	return !o.isInUse(status) && status.BootId < o.deviceState.HandoverConnectionId
 }
 
 // predatesProfileDoubt reports whether the connection may have ended before the restore or the closure that has set may_lack_lease.

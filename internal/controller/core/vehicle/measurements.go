@@ -58,6 +58,11 @@ func (v *Vehicle) recordIdleness(m Measurement) {
 	}
 }
 
+// RecordOutage follows the finding that the charger is unreachable. Two samples around an outage show nothing of the time between.
+func (v *Vehicle) RecordOutage() {
+	v.idle.isOpen, v.usage = false, usageWindow{}
+}
+
 // ClearUsage lifts UsageAmps, and forgets the readings so far.
 func (v *Vehicle) ClearUsage() {
 	v.UsageAmps, v.usage, v.sufficientAmps = 0, usageWindow{}, 0
