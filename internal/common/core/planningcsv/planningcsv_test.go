@@ -143,6 +143,14 @@ func TestPassedShiftKeepsItsID(t *testing.T) {
 	}
 }
 
+func TestCellHasSeveralTagsWithSpacedBytes(t *testing.T) {
+	for _, separator := range []string{", ", ";", " | ", "  "} {
+		vehicles, err := ParseVehicles([]byte("vehicle,tags\nvan-1,\"04 A2 B3 C4" + separator + "11 22 33 44\""))
+		require.NoError(t, err)
+		assert.Equal(t, []string{"04A2B3C4", "11223344"}, vehicles.Rows[0].Vehicle.Tags, separator)
+	}
+}
+
 func TestVehicleSheetKeepsTheStoredValuesOfAbsentColumns(t *testing.T) {
 	vehicles, err := ParseVehicles([]byte("Vehicle;Tag 1;RFID 2;Battery (kWh)\n007;04 A2 B3 C4;\"a, b\";75,5\nvan-2;;;\n"))
 	require.NoError(t, err)

@@ -101,15 +101,19 @@ func (r row) parseTags() (tags []string) {
 		cell := r.cells[index]
 		if err := sheet.CheckID(cell); err != nil {
 			r.errors.Add(sheet.NewCellError(r.line, tagsColumn, "", err.Error()))
-		} else if spacedBytes.MatchString(cell) {
-			cell = strings.ReplaceAll(cell, " ", "")
 		}
-		tags = append(tags, strings.Fields(tagSeparators.Replace(cell))...)
+		for _, part := range tagSeparator.Split(cell, -1) {
+			if part = strings.TrimSpace(part); spacedBytes.MatchString(part) {
+				part = strings.ReplaceAll(part, " ", "")
+			}
+			tags = append(tags, strings.Fields(part)...)
+		}
 	}
 	return tags
 }
 
-var tagSeparators = strings.NewReplacer(",", " ", ";", " ", "|", " ")
+// tagSeparator lacks the single space, which separates tags only if they are no spacedBytes.
+var tagSeparator = regexp.MustCompile(`[,;|\n\t]| {2,}`)
 
 // CorrectDepotIDs gives each row's depot the letter case that it has in fleet.
 func (s *VehicleSheet) CorrectDepotIDs(fleet Fleet) {
