@@ -2327,7 +2327,9 @@ type DeviceBinding struct {
 	DeviceId         []byte   `protobuf:"bytes,3,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
 	RetiredDeviceIds [][]byte `protobuf:"bytes,4,rep,name=retired_device_ids,json=retiredDeviceIds,proto3" json:"retired_device_ids,omitempty"`
 	// Only in a snapshot, from version 4: the billing messages of a removed charger that the CSMS lacks.
-	OcppDeviceState []byte `protobuf:"bytes,5,opt,name=ocpp_device_state,json=ocppDeviceState,proto3" json:"ocpp_device_state,omitempty"`
+	// From version 6 it has only the sessions that were open at the removal, and is dropped at sessions_until_unix_micros.
+	OcppDeviceState         []byte `protobuf:"bytes,5,opt,name=ocpp_device_state,json=ocppDeviceState,proto3" json:"ocpp_device_state,omitempty"`
+	SessionsUntilUnixMicros int64  `protobuf:"varint,97,opt,name=sessions_until_unix_micros,json=sessionsUntilUnixMicros,proto3" json:"sessions_until_unix_micros,omitempty"`
 	// Only in a snapshot, from version 5: the running timers of a removed charger, as in its ChargerRecord.
 	PausedUntilUnixMicros int64 `protobuf:"varint,95,opt,name=paused_until_unix_micros,json=pausedUntilUnixMicros,proto3" json:"paused_until_unix_micros,omitempty"`
 	PacedUntilUnixMicros  int64 `protobuf:"varint,96,opt,name=paced_until_unix_micros,json=pacedUntilUnixMicros,proto3" json:"paced_until_unix_micros,omitempty"`
@@ -2398,6 +2400,13 @@ func (x *DeviceBinding) GetOcppDeviceState() []byte {
 		return x.OcppDeviceState
 	}
 	return nil
+}
+
+func (x *DeviceBinding) GetSessionsUntilUnixMicros() int64 {
+	if x != nil {
+		return x.SessionsUntilUnixMicros
+	}
+	return 0
 }
 
 func (x *DeviceBinding) GetPausedUntilUnixMicros() int64 {
@@ -3611,14 +3620,15 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x1d\n" +
 	"\n" +
 	"charger_id\x18\x02 \x01(\tR\tchargerId\x12$\n" +
-	"\x0eafter_depot_id\x18\x03 \x01(\tR\fafterDepotId\"\xb0\x02\n" +
+	"\x0eafter_depot_id\x18\x03 \x01(\tR\fafterDepotId\"\xed\x02\n" +
 	"\rDeviceBinding\x12\x1d\n" +
 	"\n" +
 	"charger_id\x18\x01 \x01(\tR\tchargerId\x12\x19\n" +
 	"\bdepot_id\x18\x02 \x01(\tR\adepotId\x12\x1b\n" +
 	"\tdevice_id\x18\x03 \x01(\fR\bdeviceId\x12,\n" +
 	"\x12retired_device_ids\x18\x04 \x03(\fR\x10retiredDeviceIds\x12*\n" +
-	"\x11ocpp_device_state\x18\x05 \x01(\fR\x0focppDeviceState\x127\n" +
+	"\x11ocpp_device_state\x18\x05 \x01(\fR\x0focppDeviceState\x12;\n" +
+	"\x1asessions_until_unix_micros\x18a \x01(\x03R\x17sessionsUntilUnixMicros\x127\n" +
 	"\x18paused_until_unix_micros\x18_ \x01(\x03R\x15pausedUntilUnixMicros\x125\n" +
 	"\x17paced_until_unix_micros\x18` \x01(\x03R\x14pacedUntilUnixMicros\"\xf1\x01\n" +
 	"\vAuditFilter\x12\x17\n" +

@@ -879,6 +879,7 @@ func (m *DeviceBinding) CloneVT() *DeviceBinding {
 	r := new(DeviceBinding)
 	r.ChargerId = m.ChargerId
 	r.DepotId = m.DepotId
+	r.SessionsUntilUnixMicros = m.SessionsUntilUnixMicros
 	r.PausedUntilUnixMicros = m.PausedUntilUnixMicros
 	r.PacedUntilUnixMicros = m.PacedUntilUnixMicros
 	if rhs := m.DeviceId; rhs != nil {
@@ -2769,6 +2770,9 @@ func (this *DeviceBinding) EqualVT(that *DeviceBinding) bool {
 		return false
 	}
 	if this.PacedUntilUnixMicros != that.PacedUntilUnixMicros {
+		return false
+	}
+	if this.SessionsUntilUnixMicros != that.SessionsUntilUnixMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5518,6 +5522,13 @@ func (m *DeviceBinding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SessionsUntilUnixMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SessionsUntilUnixMicros))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.PacedUntilUnixMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PacedUntilUnixMicros))
 		i--
@@ -7563,6 +7574,9 @@ func (m *DeviceBinding) SizeVT() (n int) {
 	}
 	if m.PacedUntilUnixMicros != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PacedUntilUnixMicros))
+	}
+	if m.SessionsUntilUnixMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SessionsUntilUnixMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13441,6 +13455,25 @@ func (m *DeviceBinding) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PacedUntilUnixMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 97:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionsUntilUnixMicros", wireType)
+			}
+			m.SessionsUntilUnixMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SessionsUntilUnixMicros |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
