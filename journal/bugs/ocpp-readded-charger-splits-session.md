@@ -1,9 +1,14 @@
-# An OCPP session is split when its charger is removed and added again
+# An OCPP session was split when its charger was removed and added again
 
-Case: `ocpp-readded-charger-splits-session`, which is open. Found by an independent test, run by a model.
+Case: `ocpp-readded-charger-splits-session`. Found by an independent test, run by a model.
 
-**How it shows.** A stay of 141 Wh is listed as an `incomplete` session of 49 Wh and a `finished` one of 92 Wh. In some runs 12 Wh are in neither. A native charger keeps one session.
+**How it showed.** A stay of 141 Wh was listed as an `incomplete` session of 49 Wh and a `finished` one of 92 Wh. In some runs 12 Wh were in neither. A native charger kept one session.
 
-**Cause.** Not traced. Probably a session's id is only in the gateway's connection and in the charger's stored handover, and the removal ends both.
+**Cause.** A session's id and start register are only in the gateway's connection and in the charger's stored handover. The removal ended both.
 
-**Fix to try.** Keep the handover's sessions with the removed charger's binding. It changes the control state, and was not attempted.
+**Fix.** The store keeps the open sessions of a removed charger for 24 h, and a charger that is added under its id starts from them. Nothing else of the handover is kept, so the charger earns its trust again, and no vehicle is resumed.
+
+**Test.** `TestChargerThatIsAddedAgainKeepsOnlyItsOpenSessions`.
+
+**Cost.** It takes effect at cluster version 6 (`NoSessionsAfterRemoval`). Another device that takes the id in that time inherits the session, until its next start or 2 minutes after it reports no vehicle.
+An ended entry is deleted only by a later removal that keeps something.

@@ -5,14 +5,19 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/facts"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 // MaxRetiredDeviceCount is how many retired devices a charger remembers.
 const MaxRetiredDeviceCount = 16
+
+// removedSessionRetention is how long the open sessions of a removed OCPP charger wait for it to be added again.
+const removedSessionRetention = 24 * time.Hour
 
 // Binding ties a charger id to a device (S12).
 type Binding struct {
@@ -120,7 +125,33 @@ func (f *Fleet) KeepRetiredDevices(chargerID string, removed Binding) {
 func (f *Fleet) takeRetiredDevices(chargerID string) Binding {
 	removed := f.RemovedBindings[chargerID]
 	delete(f.RemovedBindings, chargerID)
-	return Binding{RetiredDeviceIDs: slices.Clip(removed.GetRetiredDeviceIds()), OCPPDeviceState: removed.GetOcppDeviceState()}
+	return Binding{RetiredDeviceIDs: slices.Clip(removed.GetRetiredDeviceIds()), OCPPDeviceState: f.getKeptDeviceState(removed)}
+}
+
+// KeepSessions follows KeepRetiredDevices. Otherwise the session of an OCPP charger that is added again would lose its id and its energy.
+func (f *Fleet) KeepSessions(chargerID string, removed Binding) (isKept bool) {
+	var device chargerpb.OcppDeviceState
+	if f.IsReplaying(migrate.NoSessionsAfterRemoval) || device.UnmarshalVT(removed.OCPPDeviceState) != nil {
+		return false
+	}
+	sessions := slices.DeleteFunc(device.Handover.GetSessions(), func(record *chargerpb.OcppSessionRecord) bool { return record.Session == nil })
+	if len(sessions) == 0 {
+		return false
+	}
+	kept := cmp.Or(f.RemovedBindings[chargerID].CloneVT(), &wire.DeviceBinding{ChargerId: chargerID})
+	// An owner assumes MayHaveDisabled of a new record.
+	kept.OcppDeviceState = facts.AppendMessage(nil, &chargerpb.OcppDeviceState{Handover: &chargerpb.OcppHandover{Sessions: sessions, MayHaveDisabled: true}})
+	kept.SessionsUntilUnixMicros = f.Host.GetUnixMicros() + removedSessionRetention.Microseconds()
+	f.RemovedBindings[chargerID] = kept
+	return true
+}
+
+// getKeptDeviceState takes an element of RemovedBindings, or nil.
+func (f *Fleet) getKeptDeviceState(kept *wire.DeviceBinding) []byte {
+	if until := kept.GetSessionsUntilUnixMicros(); until != 0 && until <= f.Host.GetUnixMicros() {
+		return nil
+	}
+	return kept.GetOcppDeviceState()
 }
 
 // KeepTimers follows KeepRetiredDevices. Otherwise removing a charger and adding it again would end its minimum pause.
@@ -137,7 +168,7 @@ func (f *Fleet) KeepTimers(chargerID string, removed *Record) (isKept bool) {
 // DeleteEndedTimers deletes the entries of removed chargers that have nothing else.
 func (f *Fleet) DeleteEndedTimers() {
 	maps.DeleteFunc(f.RemovedBindings, func(_ string, kept *wire.DeviceBinding) bool {
-		return len(kept.RetiredDeviceIds)+len(kept.OcppDeviceState) == 0 && max(kept.PausedUntilUnixMicros, kept.PacedUntilUnixMicros) <= f.Host.GetUnixMicros()
+		return len(kept.RetiredDeviceIds)+len(f.getKeptDeviceState(kept)) == 0 && max(kept.PausedUntilUnixMicros, kept.PacedUntilUnixMicros) <= f.Host.GetUnixMicros()
 	})
 }
 

@@ -139,6 +139,8 @@ const (
 	OutagesOmitUnlimitedLoads = Behavior(Version5)
 	// SimilarVehicleIDs accepts a new vehicle whose id has the key of another vehicle's.
 	SimilarVehicleIDs = Behavior(Version5)
+	// NoSessionsAfterRemoval forgets the open sessions of a removed OCPP charger.
+	NoSessionsAfterRemoval = Behavior(Version5)
 	// DroppedFuturePrices keeps only the last 1,000 dated prices before an upload's first, even if earlier ones have not ended.
 	DroppedFuturePrices = Behavior(Version5)
 	// UnpairedRenames compares a renamed circuit in only some of its fields, and recognizes a removed depot only by its ids.

@@ -98,6 +98,7 @@ func (s *State) releaseSlots(source *fleet.Layout, movable map[string]fleet.Mova
 			drained = s.appendDrainedCharger(drained, &slot, &bound)
 			s.fleet.KeepRetiredDevices(chargerID, bound.Binding)
 			hasKeptTimers = s.fleet.KeepTimers(chargerID, &bound.Record) || hasKeptTimers
+			hasKeptTimers = s.fleet.KeepSessions(chargerID, bound.Binding) || hasKeptTimers
 		}
 		for _, depotID := range slot.Displacement.GetDepotIds() {
 			if other := s.fleet.Depots[depotID]; other != nil {
