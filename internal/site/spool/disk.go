@@ -5,10 +5,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/record"
 
 	"github.com/veltra-depots/ampgrant/internal/common/pebbleguard"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -87,8 +89,37 @@ func (d *disk) readDatabase() (entries []backlog.Entry, err error) {
 	if entries, err = d.readEntries(database); err != nil {
 		return nil, err
 	}
+	if err := d.checkManifest(); record.IsInvalidRecord(err) {
+		d.config.Logger.Error("the spool's manifest is damaged, and its later energy readings and events are lost", "error", err)
+		// An outdated reporting state would repeat report numbers.
+		d.wasCorrupt, d.inheritedState = true, nil
+	} else if err != nil {
+		return nil, err
+	}
 	d.firstIndex = -int64(len(entries))
 	return entries, nil
+}
+
+// checkManifest returns the error of the first invalid record. Pebble takes that for a torn end, and silently opens the state before it.
+func (d *disk) checkManifest() error {
+	description, err := pebble.Peek(d.config.Directory, d.config.FileSystem)
+	if err != nil {
+		return err
+	}
+	file, err := d.config.FileSystem.Open(description.ManifestFilename)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for reader := record.NewReader(file, 0); err == nil; {
+		var content io.Reader
+		if content, err = reader.Next(); errors.Is(err, io.EOF) {
+			return nil
+		} else if err == nil {
+			_, err = io.Copy(io.Discard, content)
+		}
+	}
+	return err
 }
 
 func (d *disk) readEntries(database *pebble.DB) (entries []backlog.Entry, err error) {

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
@@ -194,6 +195,30 @@ func TestCorruptSpoolBecomesAGap(t *testing.T) {
 	s.Close()
 	assert.Equal(t, []uint64{0, 2}, store.listInstances())
 	assert.DirExists(t, directory+corruptSuffix)
+}
+
+func TestDamagedManifestBecomesAGap(t *testing.T) {
+	t.Parallel()
+	directory := filepath.Join(t.TempDir(), "spool")
+	s, _ := openSpool(vfs.Default, directory, false)
+	for instance := range uint64(2) {
+		reportEvent(t, s, instance+1)
+		waitUntilSaved(t, s)
+	}
+	stopSpool(s)
+	description, err := pebble.Peek(directory, vfs.Default)
+	require.NoError(t, err)
+	content, err := os.ReadFile(description.ManifestFilename)
+	require.NoError(t, err)
+	content[len(content)-1] ^= 1
+	require.NoError(t, os.WriteFile(description.ManifestFilename, content, 0o600))
+
+	s, store := openSpool(vfs.Default, directory, true)
+	<-s.restored
+	reportEvent(t, s, 3)
+	waitUntil(t, func() bool { return slices.Contains(store.listInstances(), 3) })
+	s.Close()
+	assert.Equal(t, []uint64{1, 0, 3}, store.listInstances())
 }
 
 func TestReportingStateOutlastsItsReports(t *testing.T) {
