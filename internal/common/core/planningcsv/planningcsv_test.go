@@ -147,7 +147,7 @@ func TestCellHasSeveralTagsWithSpacedBytes(t *testing.T) {
 	for _, separator := range []string{", ", ";", " | ", "  "} {
 		vehicles, err := ParseVehicles([]byte("vehicle,tags\nvan-1,\"04 A2 B3 C4" + separator + "11 22 33 44\""))
 		require.NoError(t, err)
-		assert.Equal(t, []string{"04A2B3C4", "11223344"}, vehicles.Rows[0].Vehicle.Tags, separator)
+		assert.Equal(t, []string{"04A2B3C4", "11223344"}, vehicles.Rows[0].Tags, separator)
 	}
 }
 
