@@ -147,6 +147,7 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 		o.GrantedAmps = max(o.GrantedAmps, min(o.Reported.LimitAmps, a.GetAccount().GetStandingLimit()))
 	}
 	o.IsLimitUnknown = o.accepted == nil || o.IsAwaiting() || o.predatesStoredConnection(status)
+	o.HasNoReportedLimit = o.accepted == nil && o.refusal == nil
 	o.IsRefusing, o.HasStrandedVehicle = o.refusal != nil, status.Ocpp.HasStrandedVehicle
 	if o.ReportedUntil = o.acceptedUntil; o.IsRefusing {
 		o.Reported.LimitAmps, o.ReportedUntil = a.GetAccount().GetStandingLimit(), unit.DistantFuture

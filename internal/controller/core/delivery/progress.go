@@ -51,6 +51,8 @@ type Progress struct {
 	ReportedUntil unit.Instant
 	// IsLimitUnknown is set if Reported is only a lower bound, as on an OCPP charger's new connection.
 	IsLimitUnknown bool
+	// HasNoReportedLimit is set while an OCPP charger is not known to have accepted or refused any grant. Reported is then 0 A.
+	HasNoReportedLimit bool
 	// LacksHeadroom is set once an OCPP charger has waited for seconds for headroom for its minimum.
 	LacksHeadroom bool
 	// MustStop ends that wait with a grant of 0 A. The reconciler sets it, and the next grant clears it.

@@ -76,6 +76,7 @@ func (r *Reconciler) buildSnapshot(now unit.Instant, summary *wire.DepotSummary)
 			IsRefusing:        progress.IsConnected && progress.IsRefusing,
 			IsConnected:       progress.IsConnected,
 			IsFenced:          progress.Authority.IsFenced(),
+			IsLimitUpperBound: !progress.Authority.IsFenced() || progress.HasNoReportedLimit,
 			IsBound:           progress.Authority.IsBound(),
 			IsPlanned:         r.isPlanned(index),
 			IsUnderEarlyLimit: r.isUnderEarlyLimit(index, s.Policy),
@@ -92,8 +93,12 @@ func (r *Reconciler) buildSnapshot(now unit.Instant, summary *wire.DepotSummary)
 }
 
 // describeSteps returns getLimitInForce and the target for status, less the steps that the charger takes before their caps start.
+// The limit is an upper bound until the charger has shown one.
 func (r *Reconciler) describeSteps(now unit.Instant, index int) (limitAmps, targetAmps unit.Amps) {
 	c := &r.chargers[index]
+	if c.progress.HasNoReportedLimit {
+		return r.ledger.GetAccount(index).GetSteppedExposure(), r.targets[index]
+	}
 	if !r.schedule.hasHorizons() || !c.progress.Authority.IsFenced() {
 		return r.getLimitInForce(index), r.targets[index]
 	}

@@ -558,3 +558,52 @@ func TestStationThatHasMissedAGrantGetsCurrentSoonAfterAnOutagePastItsLease(t *t
 	require.EqualValues(t, 2, f.getLatestGrant("a").BootId)
 	require.EqualValues(t, 40, f.getLatestGrant("a").LimitAmps)
 }
+
+func TestLimitOfANewConnectionIsAnUpperBoundUntilItAcceptsAGrant(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a")
+	f.putCap("utility", 20)
+	f.runStations(time.Minute)
+	f.takeOverWithNewConnections()
+	f.runStations(200 * time.Millisecond)
+	report := f.getReport("a")
+	require.True(t, report.Connected && report.LimitIsUpperBound)
+	require.EqualValues(t, 20, report.LimitAmps)
+	f.runStations(time.Minute)
+	require.False(t, f.getReport("a").LimitIsUpperBound)
+	require.EqualValues(t, 20, f.getReport("a").LimitAmps)
+}
+
+// measurePauseAfterTakeover returns how long a vehicle that a cap has stopped waits after a takeover and the end of that cap.
+func measurePauseAfterTakeover(t *testing.T, stop func(f *fixture)) time.Duration {
+	f := newStationFixture(t, topology.OCPPModel{}, "a")
+	f.runStations(2 * time.Minute)
+	stop(f)
+	f.devices["a"].changeStatus = func(status *chargerpb.Status) { status.Ocpp.IsSuspended = status.LimitAmps == 0 }
+	f.takeOver()
+	f.clearLogs()
+	f.runStations(2 * time.Second)
+	f.deleteRule("cap")
+	startTime := f.now
+	for f.getLatestGrant("a").GetLimitAmps() == 0 {
+		require.Less(t, f.now.Sub(startTime), 2*time.Minute)
+		f.runStations(200 * time.Millisecond)
+	}
+	return f.now.Sub(startTime)
+}
+
+func TestTakeoverRepeatsNoMinimumPauseAtAnUncontrolledCharger(t *testing.T) {
+	require.Less(t, measurePauseAfterTakeover(t, func(f *fixture) {
+		f.putCap("utility", 0)
+		f.runStations(2 * time.Minute)
+	}), time.Second)
+}
+
+func TestTakeoverKeepsAMinimumPauseThatWasNotStoredWithItsTarget(t *testing.T) {
+	require.Greater(t, measurePauseAfterTakeover(t, func(f *fixture) {
+		f.owner.HandleDetach(f.devices["a"].handle, f.devices["a"].route)
+		f.putCap("utility", 0)
+		f.run(2 * time.Second)
+		require.Zero(t, f.getRecord(0).TargetAmps)
+		require.Zero(t, f.getRecord(0).PausedUntilUnixMicros)
+	}), 50*time.Second)
+}

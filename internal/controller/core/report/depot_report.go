@@ -133,7 +133,7 @@ func (s *Snapshot) reportCharger(index int, explainer *explainer) *wire.ChargerR
 		WorstCaseAmps:      reportIfBelow(c.WorstCaseAmps, c.TargetAmps),
 		RebootAmps:         reportIfBelow(rebootAmps, c.FallbackAmps),
 		LimitAmps:          int32(c.LimitAmps),
-		LimitIsUpperBound:  !c.IsFenced && c.LimitAmps > 0,
+		LimitIsUpperBound:  c.IsLimitUpperBound && c.LimitAmps > 0,
 		FallbackAmps:       int32(c.FallbackAmps),
 		RuleVersion:        uint64(c.RuleVersion),
 		ExposureAmps:       int32(account.GetExposure()),

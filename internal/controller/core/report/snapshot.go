@@ -79,6 +79,8 @@ type Charger struct {
 	IsBound, IsPlanned bool
 	// IsUnderEarlyLimit is set while a cap or a reading that Policy lacks lowers a limit above the charger (S21).
 	IsUnderEarlyLimit bool
+	// IsLimitUpperBound is set until the charger has shown this owner a limit.
+	IsLimitUpperBound bool
 
 	IsConnected, IsResponsive, IsRefusing, IsFenced, IsSlow, LacksSteps, KeepsLimit, IsWaitingForStore bool
 }
