@@ -64,6 +64,13 @@ def select_depots(depots, *kinds):
     return [depot for depot in depots if depot["labels"]["kind"] in kinds]
 
 
+def compute_cap_amps(depot, rule):
+    """Return the lowest of the rule's caps. Watts and percent are rounded down."""
+    rating_amps = next(circuit["rating_amps"] for circuit in depot["circuits"] if circuit["id"] == rule["scope"].get("circuit", "root"))
+    ratios = {"max_amps": (1, 1), "max_watts": (1, 3 * VOLTAGE), "max_percent": (rating_amps, 100)}
+    return min(rule[name] * numerator // denominator for name, (numerator, denominator) in ratios.items() if name in rule)
+
+
 def is_under_total(depot):
     return TOTAL_LABELS.items() <= depot["labels"].items()
 

@@ -7,7 +7,7 @@ from datetime import datetime
 from functools import cached_property
 from math import inf
 
-from fleet import MAX_AMPS, VOLTAGE, is_ocpp, is_uncontrolled
+from fleet import MAX_AMPS, compute_cap_amps, is_ocpp, is_uncontrolled
 from timeline import Timeline, combine_timelines
 
 PHASES = (1, 2, 3)
@@ -92,11 +92,7 @@ class History:
         return datetime.fromisoformat(text).timestamp() - self.header["unix_origin"]
 
     def get_cap_amps(self, rule):
-        """Return the lowest of the rule's caps. Watts and percent are rounded down."""
-        scope = rule["scope"]
-        rating_amps = next(circuit["rating_amps"] for circuit in self.depots[scope["depot"]]["circuits"] if circuit["id"] == scope.get("circuit", "root"))
-        ratios = {"max_amps": (1, 1), "max_watts": (1, 3 * VOLTAGE), "max_percent": (rating_amps, 100)}
-        return min(rule[name] * numerator // denominator for name, (numerator, denominator) in ratios.items() if name in rule)
+        return compute_cap_amps(self.depots[rule["scope"]["depot"]], rule)
 
     def get_active_interval(self, rule):
         """Return the times at which the rule starts and ends. A daily window is in UTC, and that nearest to the run."""

@@ -15,7 +15,7 @@ from client import Client
 from cluster import CSMS_PORT, Cluster
 from csms import Csms
 from faults import Injector
-from fleet import FILLER_PREFIX, is_ocpp, is_uncontrolled, make_fleet, select_depots
+from fleet import FILLER_PREFIX, MAX_AMPS, compute_cap_amps, is_ocpp, is_uncontrolled, make_fleet, select_depots
 from native_charger import NativeCharger
 from ocpp_charger import QUEUED_ACTIONS, OcppCharger
 from ocpp_harness import start_thread
@@ -96,7 +96,20 @@ class Run:
             await step()
         self.workload.is_running = False
 
+    async def is_depot_over_cap(self, depot):
+        await asyncio.sleep(0.5)
+        return (await self.client.call("GET", f"/v1/depots/{depot['id']}/status"))["condition"] == "over_cap"
+
+    async def delete_unenforceable_caps(self):
+        """An uncontrolled charger counts at MAX_AMPS, so a lower cap above it must keep its depot over_cap until the cap is deleted."""
+        for depot, charger in ((depot, charger) for depot in self.depots for charger in depot["chargers"] if is_uncontrolled(charger)):
+            for rule in await self.client.read_pages(f"/v1/rules?prefix=cap-{depot['id']}-", "rules"):
+                if rule["scope"].get("circuit", "root") in ("root", charger["circuit"]) and compute_cap_amps(depot, rule) < MAX_AMPS:
+                    await wait_until(functools.partial(self.is_depot_over_cap, depot), RECOVERY_TIMEOUT_SECONDS, f"{rule['id']} keeps its depot over_cap")
+                    await self.client.write(rule["tier"], "rules", rule["id"], None, is_hedged=True)
+
     async def record_final_limits(self):
+        await self.delete_unenforceable_caps()
         await wait_until(self.are_depots_settled, RECOVERY_TIMEOUT_SECONDS, "every depot has recovered")
         await wait_until(self.is_billing_delivered, RECOVERY_TIMEOUT_SECONDS, "the chargers and the outbox have no billing message left")
         for rule in [rule for prefix in ("window-", "daily-") for rule in await self.client.read_pages(f"/v1/rules?prefix={prefix}", "rules")]:
