@@ -165,4 +165,5 @@ then; [docs/](../docs) describes it as it is.
 - [Needless stops that stay](needless-stops.md)
 - [Fewer vehicles short on overloaded nights](overloaded-nights.md)
 - [Upgrading a running v0.5.0 cluster, one node at a time](rolling-upgrade-check.md)
+- [Promises that had been narrowed](narrowed-promises.md)
 - [The bug entries, by area](bugs/README.md)

@@ -23,7 +23,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 | [Dashboard](#dashboard) | 9 |
 | [Tests and open faults](#tests-and-open-faults) | 6 |
 | [After v0.4.0](#after-v040) | 3 |
-| [After v0.5.0](#after-v050) | 315 |
+| [After v0.5.0](#after-v050) | 349 |
 
 ## OCPP: billing and the CSMS
 
@@ -507,14 +507,21 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [A closed site's unreachable chargers filled a total for ever](closed-site-fills-total.md)
 - [A site's restart stopped the vehicles of other depots](closure-stops-other-depots.md)
 - [A cap cut a charger below its target while its acknowledgement of an increase was in transit](cut-below-target-during-acknowledgement.md)
+- [A controller that was cut off for 5 s left a `gap` in each of its depots](cut-off-controller-leaves-false-gaps.md)
 - [A daily rule for the fleet or a label ended by an outdated UTC offset](daily-rule-ends-by-outdated-offset.md)
+- [Sign out showed success although the token stayed valid](dashboard-failed-sign-out-keeps-token.md)
 - [The dashboard showed old states as live, and three untrue texts](dashboard-shows-old-state-as-live.md)
+- [A takeover paused an OCPP vehicle for the last Status of a dead connection](dead-connection-starts-pause.md)
 - [A default profile of 0 A outlasted a setup that a restore had lost](default-profile-outlasts-lost-setup.md)
 - [A plan gave one vehicle its whole fallback while another with a fallback was paused](deferred-vehicle-takes-a-minimum.md)
 - [A delayed sample from before a cut made an OCPP charger count as overdrawing](delayed-ocpp-sample-passes-for-overdraw.md)
+- [A delayed Status from during an increase passed for an overdraw](delayed-status-of-increase-overdraws.md)
+- [An OCPP 2.0.1 charger without a vehicle held current for minutes](departure-at-zero-awaits-resume.md)
+- [A vehicle that left just after a resume got two sessions](departure-just-after-resume-splits-session.md)
 - [The example configuration of Prometheus had three of six gateways](deploy-prometheus-omits-gateways.md)
 - [A depot's rename let a meter's fields rise without a confirmation](depot-rename-skips-meter-confirmation.md)
 - [An early remote stop reached the charger under the CSMS's transaction id](early-call-keeps-csms-id.md)
+- [An edit soon after a takeover stopped a vehicle](edit-forgets-sum-bounds.md)
 - [The end of a presumed sum stopped a vehicle beside a slow charger](end-of-presumed-sum-stops-vehicle.md)
 - [A paused owner dated a session late](energy-paused-owner-misdates-session.md)
 - [`rule.enforced` could follow the deletion or replacement of its rule](enforcement-event-follows-its-rules-change.md)
@@ -570,11 +577,14 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [At a grid meter, a taper lowered a base load that was above its maximum](grid-meter-taper-above-maximum.md)
 - [An idle charger reserved a fallback that it could not get](idle-charger-reserves-unusable-fallback.md)
 - [An idle site held all of a scheduled total](idle-offline-site-takes-scheduled-total.md)
+- [The gap of a depot that joined a total started with an earlier edit](join-extends-gap-of-total.md)
+- [A budget kept the wrong vehicle at its minimum without end](kept-amps-never-end.md)
 - [A late confirmation delayed the end of every rule in an outage](late-confirmation-delays-offline-ends.md)
 - [Late energy got the price of an earlier tariff, or the windows of a later time zone](late-energy-has-another-tariff-or-zone.md)
 - [A former owner's late events were replaced by a `gap`](late-events-become-a-gap.md)
 - [A sample from before an increase held a vehicle at 9 A instead of 32](late-sample-lowers-vehicle.md)
 - [A longer settle time missed the cuts that were made while its edit was on its way](late-settle-time-edit.md)
+- [A step that a clock jump had made late stopped a vehicle](late-step-counts-as-taken.md)
 - [Over HTTP/1.0, an aborted export passed for complete](leads-aborted-csv-passes-for-complete.md)
 - [A restore skipped a corrupt record database silently](leads-restore-skips-corrupt-records-silently.md)
 - [One flipped bit in a segment's header blocked the restore and the archiver](leads-segment-header-bit-blocks-restore.md)
@@ -595,22 +605,26 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [One large batch bypassed the bound on a follower's lag](load-batch-before-failover-stops-writes.md)
 - [The log of a follower that was behind filled its link's queue](load-batch-delays-cuts-in-slow-zone.md)
 - [A cut from an earlier term waited for the controllers' grace period](load-cut-before-leader-change-waits-for-grace.md)
+- [Unpaced entries and history filled the queues between zones](load-history-delays-cuts-from-other-zone.md)
 - [One token's single writes crowded out the others of its tier](load-one-token-crowds-out-its-tier.md)
 - [Operators' batches got a utility's writes refused](load-operator-batches-refuse-utility.md)
 - [The start of very many rules delayed the safety cuts of their depot](load-start-in-one-depot.md)
 - [Lost packets between zones expired a healthy controller](lost-packets-expire-healthy-controller.md)
 - [A blocked driver charged on if the one remote stop was lost](lost-remote-stop-not-repeated.md)
 - [A low disk blocked the compaction of the history](low-disk-blocks-compaction.md)
+- [A lower offline limit waited for a restore's confirmation](lower-offline-limit-waits-for-confirmation.md)
 - [A site's lowered rating freed current that it still held](lowered-rating-frees-held-budget.md)
 - [A lowered total stayed exceeded beside an offline site](lowered-total-ignores-offline-site.md)
 - [A billing call that could not be parsed was answered and dropped](malformed-billing-call-dropped.md)
 - [Merged labels hid parts of the history without a gap](merged-labels-hide-history.md)
+- [Status showed 0 A for an OCPP charger whose limit was unknown](new-ocpp-connection-reads-zero.md)
 - [A new total gave out spare current that a slow charger still held](new-total-gives-held-spare-current.md)
 - [Faults of billing and of OCPP limits that cannot be fixed](ocpp-billing-and-guard-limits.md)
 - [A clock that jumped ahead stopped its vehicle until the next periodic reading](ocpp-clock-jump-ends-lease.md)
 - [Sessions were moved by an hour after a charger's clock had been corrected offline](ocpp-inherited-zone-misdates-session.md)
 - [An inlet's energy register replaced the outlet's](ocpp-inlet-register-replaces-outlet.md)
 - [A late `Transaction.Begin` doubled a part of the depot's energy](ocpp-late-begin-sample-doubles-energy.md)
+- [The late end of a departed vehicle was resumed for the next one](ocpp-late-end-resumes-next-vehicle.md)
 - [The repeated stop of an earlier transaction ended the running session](ocpp-late-stop-ends-next-session.md)
 - [A reconnect split a transaction that kept the charger's own id](ocpp-local-id-splits-session.md)
 - [Sessions of a charger in local time were dated hours early](ocpp-local-time-misdates-session.md)
@@ -623,6 +637,8 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [A start in one element for each phase added two thirds of the lifetime register](ocpp-per-phase-begin-counts-lifetime.md)
 - [A stop with the id -1 ended another connector's session](ocpp-provisional-stop-ends-other-connector.md)
 - [A queued sample of a clock that was ahead passed for an overdraw](ocpp-queued-sample-of-fast-clock.md)
+- [The samples in an OCPP charger's queue were averaged over the outage](ocpp-queued-samples-are-averaged.md)
+- [An OCPP session was split when its charger was removed and added again](ocpp-readded-charger-splits-session.md)
 - [A reconnect forgot why a transaction had ended, so its vehicle was not resumed](ocpp-reconnect-forgets-interruption.md)
 - [A stop went to the wrong connector if two transactions had one id](ocpp-refused-starts-share-id.md)
 - [Any register value of an OCPP charger counted, for whichever transaction was running](ocpp-register-counts-any-value.md)
@@ -631,6 +647,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [After a restore, a finished session got the energy of later ones](ocpp-restore-adds-energy-to-finished-session.md)
 - [A right final reading passed for a jump of the register](ocpp-samples-without-unit-lose-final-energy.md)
 - [A second driver's authorization erased the first one's tag and start](ocpp-second-authorization-erases-first-start.md)
+- [An OCPP session whose stop had no register read `finished`](ocpp-session-without-final-reading-reads-finished.md)
 - [The energy of two plugs with one meter counted twice](ocpp-shared-meter-doubles-energy.md)
 - [Short stays cost a conforming OCPP station its trust](ocpp-short-stays-end-trust.md)
 - [A slow charger whose limit kept changing renewed its lease too late](ocpp-slow-calls-delay-renewal.md)
@@ -638,9 +655,11 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [A connector without a vehicle showed power](ocpp-vacant-connector-shows-power.md)
 - [After an outage, the gateway started a transaction for an unauthorized vehicle](offline-departure-resumes-next-vehicle.md)
 - [An offline site filled a new total](offline-site-starves-new-total.md)
+- [Vehicles kept under 95% of an offline limit on mixed phases](offline-surplus-hides-shortfall.md)
 - [An earlier gateway relays a malformed billing message that a later one has stored](old-gateway-relays-malformed-message.md)
 - [One connector's old sample hid the overdraw of another for two minutes](old-sample-hides-overdraw.md)
 - [One OpenADR failure kept other caps from being saved](openadr-one-failure-blocks-caps.md)
+- [An OpenADR report did not mark a quarter with `has_gap`](openadr-report-ignores-energy-gap.md)
 - [OpenADR reports were missing, or reported 0 kWh as measured](openadr-reports-missing-or-wrong.md)
 - [The archive lacked the records of a stopped replica, and its lag read 0](operator-archive-omits-records-of-stopped-replica.md)
 - [An archiver on a slow link stopped after one large batch](operator-archiver-on-slow-link-never-catches-up.md)
@@ -678,6 +697,8 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [A vehicle that drew nothing kept its neighbour paused](public-vehicle-without-draw-keeps-neighbour-paused.md)
 - [A charger that emptied its queue of samples was disconnected for its rate](queued-samples-exceed-rate-limit.md)
 - [Raising an early cap dropped the other safety caps of its batch](raised-early-cap-drops-other-caps.md)
+- [Raising a total raised no budget above `uncontrolled` chargers](raised-total-strands-uncontrolled-vehicles.md)
+- [A follower and a replay got different events](readers-get-different-events.md)
 - [A cap on another charger raised a shortfall, and a second shift was missing](readiness-without-a-script.md)
 - [A reconnect to another gateway duplicated a billing message](reconnect-duplicates-billing.md)
 - [Records read complete although a cut-off charger had not reported all sessions](record-cut-off-sessions-read-complete.md)
@@ -701,6 +722,10 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [After a restore, a limit moved to other readings beside a lost high one](restore-extends-metered-limit.md)
 - [A restore renewed leases on the word of an outdated witness](restore-relies-on-outdated-witness.md)
 - [After a restore, a failed write could delete the last profile of a model with two stack levels](restore-rewrites-only-profile.md)
+- [A restore stopped the vehicle of nearly every trusted OCPP charger](restore-stops-every-ocpp-vehicle.md)
+- [A second owner after a restore keeps a provisional step to 0 A](restore-successor-keeps-provisional-step.md)
+- [A restore on a busy disk took most of a lease](restore-waits-for-serial-fsyncs.md)
+- [A vehicle stayed paused after an outage, because it seemed to draw nothing](samples-around-outage-prove-idleness.md)
 - [Every lease expired, and the metric stayed at 0](scale-expired-leases-are-not-counted.md)
 - [A scheduled total gave a site 0 A](scheduled-total-gives-site-nothing.md)
 - [A refused device reached the CSMS once at each gateway](second-device-reaches-csms.md)
@@ -708,14 +733,17 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [Sessions that a charger's firmware forgets or cannot tell apart](sessions-that-firmware-forgets.md)
 - [Sheets ignore text that they do not understand](sheets-ignore-unknown-text.md)
 - [Sheets in ordinary forms are refused](sheets-refuse-ordinary-forms.md)
+- [A sheet's `2027-03-01 06:00-07:00` was read as 06:00 at UTC-7](sheets-time-range-read-as-utc-offset.md)
 - [A short OCPP lease ended before an offline site renewed it](short-ocpp-lease-ends-before-site-renews.md)
-- [The shortfalls count a vehicle that has left its cut-off OCPP charger](shortfalls-count-vehicle-that-left-offline.md)
+- [The shortfalls counted a vehicle that had left its cut-off OCPP charger](shortfalls-count-vehicle-that-left-offline.md)
 - [A person's token outlasts their membership of a group](sign-on-outlasts-membership.md)
 - [A copied or stolen site node](site-copied-or-stolen.md)
 - [A scrape of a starting site node raced with its construction](site-metrics-race.md)
 - [An offline site misses a correction of the store's clock](site-misses-clock-correction.md)
 - [A site's truthful report was clamped](site-report-clamped-below-hardware-maximum.md)
 - [A site reported a cap as `secured` before its delegation was stored](site-secures-cap-before-delegation.md)
+- [A site left a step at 0 A after a clock jump](site-step-awaits-freed-headroom.md)
+- [A flipped bit in the spool's manifest lost an outage's records without a gap](sites-corrupt-spool-manifest-loses-records-silently.md)
 - [After an outage, a site's redials to the CSMS delayed safety cuts](sites-csms-redials-delay-safety-cut.md)
 - [An early cap selected depots by their labels from before a waiting edit](sites-cut-by-new-label-waits-for-edit.md)
 - [An offline site never ended a cap that had overtaken a large update](sites-early-cap-outlasts-its-end.md)
@@ -729,7 +757,9 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [A charger that left a site's depot stayed at that site](sites-moved-charger-stays-at-site.md)
 - [An offline site priced energy by a tariff that had been replaced](sites-offline-site-prices-by-old-tariff.md)
 - [An overtaken reading replaced a slow meter's valid one](sites-overtaken-slow-reading-lowers-load.md)
+- [A site node kept the billing queue of a removed charger](sites-removed-charger-billing-never-delivered.md)
 - [A site node that restarted in an outage recorded nothing](sites-restart-in-outage-loses-records.md)
+- [A site's restart in an unconfirmed restore held its depot for ever](sites-restart-in-restore-blocks-ocpp-chargers.md)
 - [After a restore, a running site could not get its depot](sites-restore-with-old-lock-needs-close-site.md)
 - [A site kept fallbacks that exceeded its offline limit](sites-site-fallbacks-ignore-observed-maximum.md)
 - [A site's `kept_amps` ignored the base load](sites-site-overstates-kept-amps.md)
@@ -771,11 +801,15 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [A new admin token gets 403 for billing while one store's disk is slow](store-slow-disk-refuses-new-admin-token.md)
 - [A takeover in an outage of the record store dropped events](store-takeover-drops-queued-events.md)
 - [A takeover in an outage of the record store dropped sessions](store-takeover-drops-queued-sessions.md)
+- [Each takeover started a new minimum pause at `uncontrolled` chargers](takeover-pauses-waiting-uncontrolled-vehicle.md)
+- [A takeover stopped a vehicle in another depot of a total](takeover-raises-lowest-budget.md)
 - [A takeover's reports kept audit entries from the record store](takeover-reports-starve-transfer.md)
-- [Renaming a metered circuit stops the vehicles that rest on its reading](topology-rename-of-metered-circuit-stops-vehicle.md)
+- [An upload of later prices erased those of the next days](tariff-later-upload-erases-present-prices.md)
+- [Renaming a metered circuit stopped the vehicles that rest on its reading](topology-rename-of-metered-circuit-stops-vehicle.md)
 - [A total read enforced while a site under it was offline](total-enforced-without-evidence.md)
 - [A total gave freed current to an offline site](total-gives-current-to-offline-site.md)
 - [A total read `enforced` after an edit had raised a base load beside its readings](total-misses-metered-base-load-edit.md)
+- [A total omitted an OCPP charger that an edit had just added](total-omits-added-ocpp-charger.md)
 - [A scheduled total relied on the step of a silent charger with an untrusted clock](total-relies-on-untrusted-step.md)
 - [After a site's restart, an edit of another depot left a total exceeded](totals-closed-site-excuses-waiting-vehicles.md)
 - [A triggered sample was answered, and lost at a reconnect](triggered-sample-answered-from-memory.md)
