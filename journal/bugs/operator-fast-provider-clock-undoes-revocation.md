@@ -10,4 +10,4 @@ Case: `operator-fast-provider-clock-undoes-revocation`. Found by the independent
 
 **Test.** `TestRevocationEndsEarlierIDTokensOfAProviderWhoseClockIsAhead`.
 
-**Cost.** The lead is a lower bound, so an unused ID token from the last moments before a revocation may still pass. After a revocation under a store clock that is ahead, that person cannot sign on until the provider's clock has reached that time.
+**Cost.** The lead is a lower bound, so an unused ID token from the last moments before a revocation may still pass (`TestRevocationEndsAnUnusedIDTokenAfterADelayedSignOn`, which is expected to fail). After a revocation under a store clock that is ahead, that person cannot sign on until the provider's clock has reached that time.

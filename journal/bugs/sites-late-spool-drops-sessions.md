@@ -12,6 +12,6 @@ Cases: `sites-late-spool-drops-sessions` and `sites-moved-charger-loses-spooled-
 
 **Tests.** `TestSpoolCountsEachSessionOnceAfterAnyNumberOfLaterOnes` and `TestSiteChangesNoSessionOfAnotherDepot`.
 
-**What remains.** A late session is still dropped where it cannot be told from a counted one: without a start, beside a record without an id, or among over 1,024 starts of its depot. A moved charger's sessions need an id, and an earlier session in that depot. Energy that a register has already added to the new depot's intervals stays there.
+**What remains.** A late session is still dropped where it cannot be told from a counted one: without a start, beside a record without an id, or among over 1,024 starts of its depot. `TestLateSessionWithoutAStartCountsAfterManyLaterOnes` is expected to fail. A moved charger's sessions need an id, and an earlier session in that depot. Energy that a register has already added to the new depot's intervals stays there.
 
 **Cost.** 9 bytes for each session. A former site's stolen key can add sessions in its own depot under the id of a charger that has left.

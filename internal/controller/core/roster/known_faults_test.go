@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
@@ -23,4 +24,20 @@ func TestSessionsOfAnUnregisteredTagAddUpUnderTheDefault(t *testing.T) {
 		failure = fmt.Errorf("expected %d Wh, got %d Wh", int64(2*fullHourWh), actualWh)
 	}
 	knownbug.ExpectFailure(t, t.Name(), "got 0 Wh", failure)
+}
+
+// The session's energy stays at 0 Wh for an hour, and the connector reports neither its current nor its power.
+func TestStoppedVehicleAtAChargerWithoutSamplesIsNotOnTrack(t *testing.T) {
+	f := newFixture(t, 48)
+	f.putDeparture("d", 8, 3, &wire.Departure{ChargerId: "a"})
+	connector := f.newConnector("")
+	connector.PowerWatts, f.chargers[0].LimitAmps = nil, 16
+	for _, f.hours = range []float64{0, 0.5, 1} {
+		f.reportConnectors(0, connector.CloneVT())
+	}
+	var failure error
+	if state := f.planVehicle().State; state == "on_track" {
+		failure = fmt.Errorf("the vehicle is %s", state)
+	}
+	knownbug.ExpectFailure(t, t.Name(), "is on_track", failure)
 }
