@@ -25,5 +25,5 @@
 - **What no check can do:** The write of case 4 is, byte for byte, that of a rename, so it cannot need `confirm_rewired`. But the new circuit now bounds the charger in every field as the old one
   did, below the same ancestors. So the old fuse stays protected if the charger has not really moved. A depot that returns with other ratings and all ids new is still a new site.
 - **Test:** `TestEachChangeOfACircuitNeedsTheSameConfirmationUnderEachRename` makes 80 changes under each of six kinds of rename. Without the fix, about 170 of those 480 passed unconfirmed.
-  `TestDepotThatReturnsUnderOtherIDsOmitsNothingUnlessConfirmed`, `TestOnlyChargerOfARemovedCircuitKeepsItsBounds`, `TestBaseLoadLeavesNoPanelUnlessConfirmed`, and the scripts `leads-circuit-rename-drops-offline-limit`, `leads-depot-rename-skips-meter-confirmation` and `topology-rename*`.
+  `TestDepotThatReturnsUnderOtherIDsOmitsNothingUnlessConfirmed`, `TestOnlyChargerOfARemovedCircuitKeepsItsBounds`, `TestBaseLoadLeavesNoPanelUnlessConfirmed`, and the scripts `leads-circuit-rename-drops-offline-limit`, `leads-depot-rename-skips-meter-confirmation`, `topology-rename-hides-parent-change`, `topology-rename-takes-neighbour-for-successor` and `topology-renamed-feeder-moves-base-load`.
 - **Cost:** Two harmless writes now need `allow_loosening`: one that removes a branch and adds a larger one below the same parent, and a new depot that equals a removed one but for an omitted field. The fix takes effect at version 6.
