@@ -66,3 +66,51 @@ The first guess for 460000657 and 460004703 was the trust `acknowledged`, becaus
 A second restore could keep the list of drained chargers. But the lost writes may have added such a charger again, and a witness that names it would then be ignored.
 
 In 411000411, `lacksRoom` skipped a set of rules whose limits it had tried already. Totals are no part of those limits, so the version without a deleted total hid the one with it from `sharesTotalWithSilentSite`. That call now comes first.
+
+## The seeds of known faults
+
+Smaller sweeps found these, and none violated safety. About half no longer failed at ea5b30bf, because their cause was fixed or the product's timing had changed.
+
+| Test | Seed | Check | Cause |
+|---|---|---|---|
+| `TestOfflineSchedules` | 38301684 | status | A sample of an overdraw arrives after its charger's reset |
+| `TestPlanTotalSchedules` | 74002437 | P8 | A vehicle plugs in seconds before a scheduled cap |
+| `TestPlanTotalSchedules` | 74003334 | P8 | A charger was sent 0 A while it was cut off, and returns under a pending total |
+| `TestMeterSchedules` | 739000105 | P8 | A depot is held for a stopped meter, so a worst-case share of 0 A may not rise |
+| `TestSchedules` | 330072297 | P8 | The same, in an unconfirmed restore |
+| `TestSchedules` | 330052726, 330066118 | P8 | In an unconfirmed restore, a charger takes a step whose cap was replaced or lost |
+| `TestPlanTotalSchedules` | 74009921 | P8 | The same, for a total's budget |
+| `TestMeterSchedules` | 420001552 | P8 | A slow charger's share is unknown after a restore, and its reading ends |
+| `TestMeterSchedules` | 96000256 | status | The store's clock is corrected forward while a charger is cut off |
+| `TestPlanSchedules` | 96300005 | P8 | In an unconfirmed restore, a charger takes the step of a lost cap |
+| `TestOfflineSchedules` | 96400630 | P8 | A total cuts a metered depot just after a restore |
+| `TestSchedules` | 856050229 | P8 | In an unconfirmed restore, a charger takes the step of a deleted total |
+| `TestSchedules` | 851010393 | status | A takeover follows the stop of a meter |
+| `TestOCPPSchedules` | 811003494 | P4 | A restore that passes for complete loses a setup, whose default profile of 0 A stays |
+| `TestSchedules` | 330045610 | P8 | A device is retired in an unconfirmed restore |
+| `TestSchedules` | 5400003651 | P8 | A takeover follows the withdrawal of standby current, and starts a minimum pause |
+| `TestPlanOfflineSchedules` | 91000922 | P8 | Under a total, a deferred vehicle costs a neighbour its fallback |
+| `TestOCPPSchedules` | 420013511 | P4 | The gateway stops a session and loses its owner before that stop is stored, so it is not resumed |
+| `TestMeterSchedules` | 460006054 | P8 | A meter stops in an unconfirmed restore |
+| `TestMeterSchedules` | 460005193 | P4 | A paused former owner reports a drained charger after a second restore, which holds its depot |
+| `TestOfflineSchedules` | 460029954 | P8 | A total counts a depot at its worst-case base load just after a restore |
+| `TestOfflineSchedules` | 460032617 | P4 | Firmware without steps leaves a part of an offline limit unused |
+| `TestOfflineOCPPSchedules` | 460007674 | status | A cap starts just after the end of a settle time |
+| `TestSiteOCPPSchedules` | 411000092 | status | The same |
+| `TestSiteSchedules` | 410001495 | P8 | An unreachable charger counts at its stored upper bound after a takeover |
+| `TestSiteOCPPSchedules` | 410701587 | P8 | The same |
+| `TestPlanSchedules` | 460020997 | P8 | The same |
+| `TestLeaseOverloadSchedules` | 931000139 | P8 | The same, and a reading ends |
+| `TestSitePlanSchedules` | 461002627 | P8 | In an unconfirmed restore, a charger takes the step of a deleted cap |
+| `TestSitePlanSchedules` | 410700442 | P8 | A vehicle plugs in, and a neighbour becomes unreachable, seconds before a scheduled cap |
+| `TestSiteOutageSchedules` | 414000058 | P8 | A lease ends before a slow neighbour has acknowledged its cut to the offline limit |
+| `TestSiteOutageSchedules` | 411700088 | P8 | A short OCPP lease ends in the first 10 s of an outage |
+| `TestSiteOutageSchedules` | 410701246, 417700108 | P8 | A vehicle that its OCPP charger cannot report yet is admitted last, and displaced |
+| `TestOCPPSchedules` | 931000587 | P8 | The `Heartbeat` that would set a clock waits behind a billing message |
+| `TestSchedules` | 940000124 | P4 | A late witness names chargers that were removed and added again, which holds their depot |
+| `TestOCPPSchedules` | 950007812 | P4 | The gateway stops a session while it reaches only a former owner, and the charger moves to another gateway |
+| `TestLeaseOverloadOfflineSchedules` | 960000748 | P8 | An unreachable charger counts at its stored upper bound after a takeover, and a reading ends |
+| `TestSchedules` | 960107858 | P8 | In an unconfirmed restore, a second owner repeats the first one's provisional step to 0 A |
+| `TestSchedules` | 960409207 | P8 | A total cuts a metered depot just after a restore |
+| `TestSchedules` | 960410260 | P8 | In an unconfirmed restore, a charger takes the step of a lost cap |
+| `TestSiteSchedules` | 960206890 | P8 | A meter stops just before a restore, above firmware without steps |
