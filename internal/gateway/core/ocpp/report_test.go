@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 func (h *harness) getConnector() *chargerpb.Connector {
@@ -268,6 +269,32 @@ func TestQueuedResumeContinuesItsSession(t *testing.T) {
 		h.sendGrant(20, 20)
 		assert.Equal(t, test.expectedWh, h.getConnector().Session.EnergyWh, test)
 	}
+}
+
+// reportResumeTagAfterReconnect returns the session after a driver's transaction and a start with the resume tag, both from before the connection.
+func reportResumeTagAfterReconnect(t *testing.T, stopReason string) *chargerpb.Session {
+	h := newReportingHarness(t, codec.Version16)
+	h.resumeIDTag = "RESUME"
+	h.sendGrant(20, 20)
+	startedAt := h.now
+	h.skipTime(5 * time.Minute)
+	h.connect()
+	h.sendGrant(20, 20)
+	h.startTransaction(startedAt, "DRIVER", 0).end(startedAt.Add(time.Minute), stopReason, 100)
+	h.startTransaction(startedAt.Add(2*time.Minute), "RESUME", 100)
+	h.sendGrant(20, 20)
+	return h.getConnector().Session
+}
+
+func TestOfflineStartWithTheResumeTagBeginsAnotherSession(t *testing.T) {
+	session := reportResumeTagAfterReconnect(t, "Local")
+	assert.Zero(t, session.EnergyWh)
+	assert.Empty(t, session.VehicleKey)
+}
+
+func TestKnownFaultOfAQueuedResumeFromAnEarlierConnection(t *testing.T) {
+	session := reportResumeTagAfterReconnect(t, "Other")
+	knownbug.ExpectFailure(t, "a queued resume splits its session at a reconnect", "got 0", compareCount("Wh", 100, int(session.EnergyWh)))
 }
 
 func TestSessionWithoutAKnownStartCountsFromItsFirstSample(t *testing.T) {

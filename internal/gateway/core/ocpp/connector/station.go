@@ -155,6 +155,11 @@ func (s *Station) Count(isSelected func(*Connector) bool) (count int32) {
 	return count
 }
 
+// GetOpeningTime returns when the connection was opened.
+func (s *Station) GetOpeningTime() time.Time {
+	return s.config.OpenedAt
+}
+
 // FindTransaction returns the connector whose transaction has the JSON value transactionID, or nil.
 func (s *Station) FindTransaction(transactionID string) *Connector {
 	index := slices.IndexFunc(s.connectors, func(c *Connector) bool { return transactionID != "" && c.Transaction.ID == transactionID })

@@ -244,7 +244,9 @@ func (l *Log) applyEvent(now time.Time, event Event) (needsStorage bool) {
 			r.closeSession(now, departedAt)
 		}
 		// The gateway has resumed by the statuses, while the start and the end waited in the charger. Without a driver's tag, any start may have its tag.
-		if t := &r.transaction; hasResumeKey && len(r.session.GetVehicleKey()) > 0 && !r.isRunning() && !t.isUnplugged {
+		// A remote start needs a connection, so a start from before this one may be that of another vehicle with the depot's tag.
+		mayBeResume := hasResumeKey && l.station.GetOpeningTime().Sub(event.OccurredAt) <= maxClockError
+		if t := &r.transaction; mayBeResume && len(r.session.GetVehicleKey()) > 0 && !r.isRunning() && !t.isUnplugged {
 			t.isInterrupted = true
 		}
 		isOvertakenResume := r.session != nil && !r.transaction.resumeStartDueAt.IsZero() && departedAt.After(event.OccurredAt)
