@@ -22,6 +22,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/node/nodetest"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/accounting"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	ocppcsms "github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/csms"
@@ -59,9 +60,28 @@ func startSiteCluster(t *testing.T, config localcluster.Config, depots ...topolo
 	return &siteCluster{c, c.GetSite("north"), network}
 }
 
+// waitForReportedOfflineLimit returns once the store has a report in which the depot keeps to its offline limit.
+// An earlier one counts the OCPP chargers without a setup at their hardware maximum.
+func (c *siteCluster) waitForReportedOfflineLimit() {
+	c.t.Helper()
+	waitUntil(c.t, func() error {
+		list, err := client.New(c.APIURL, c.Tokens[token.RoleViewer]).ListDepots(c.t.Context())
+		if err != nil {
+			return err
+		}
+		for _, depot := range list.Depots {
+			if depot.ID == "north" && depot.Offline != nil && depot.Offline.MaxAmps <= 60 {
+				return nil
+			}
+		}
+		return fmt.Errorf("expected north with an offline maximum of at most 60 A, actual %+v", list.Depots)
+	})
+}
+
 // cutUplink returns once the store has noticed.
 func (c *siteCluster) cutUplink() (repair func()) {
 	c.t.Helper()
+	c.waitForReportedOfflineLimit()
 	repair = c.network.BlockLinks(bench.ListUplinks(c.Cluster, c.site))
 	c.waitForOutput("status north", `north has been offline since .*, and may draw 60 A`)
 	return repair
