@@ -52,3 +52,28 @@ These are single runs of `peak --protocol ocpp1.6 --scale 0.1 --duration 15s` on
 So the increase is real, and about two thirds of it are headroom. The state grew by at most 1.7 KiB for each charger, and a comparison of the gateways' heap profiles shows no growth beyond their sampling error.
 The remaining 20 MiB for each process also occur in the api node, so they do not depend on the chargers. They were not traced.
 The headroom was chosen for latency and stays. The manual's figure was from before it, and is corrected.
+
+## The final code
+
+b90c7a6e and ea5b30bf ran alternately, three times each for 30 s on new seeds, on a 32-core EPYC. Only fixes to OCPP sessions, webhooks and restores followed.
+No write failed and no lease expired. Every run verified, except b90c7a6e's last one with OCPP on 6 cores, whose p99 was over 1 s.
+
+| `peak`, with 60,000 chargers | b90c7a6e | ea5b30bf |
+|---|---|---|
+| Native: change, p99 in ms | 24.8, 10.8, 10.6 | 10.1, 10.5, 11.3 |
+| Safety cut, p99 in ms | 16.4, 7.6, 6.7 | 6.6, 7.1, 8.3 |
+| Cores | 6.5, 5.6, 5.5 | 5.3, 5.6, 6.1 |
+| KiB for each charger | 40.5, 40.3, 41.3 | 46.4, 47.1, 46.6 |
+| Native on 4 server cores: change | 156, 41.5, 47.4 | 34.2, 83.8, 38.9 |
+| Safety cut | 86.8, 23.7, 26.0 | 17.4, 35.2, 20.4 |
+| KiB for each charger | 45.6, 45.1, 44.5 | 65.9, 67.3, 67.9 |
+| OCPP 1.6: change | 125, 13.1, 14.4 | 11.9, 19.3, 12.6 |
+| Safety cut | 56.0, 7.3, 13.1 | 7.1, 13.4, 7.7 |
+| Cores | 8.5, 7.6, 8.0 | 6.7, 7.7, 6.9 |
+| KiB for each charger | 66.8, 66.4, 66.3 | 90.7, 103.7, 91.7 |
+| OCPP 1.6 on 6 server cores: change | 500, 918, 1,171 | 429, 72.5, 43.5 |
+| Safety cut | 142, 243, 142 | 97.5, 41.3, 23.0 |
+| KiB for each charger | 70.8, 70.2, 70.8 | 127, 129, 124 |
+| `vcpu_wait_s` of the four workloads | 1,038, 7.9, 7.1 | 4.0, 141, 3.2 |
+
+The cost is memory: 15% more with native chargers, 38% with OCPP, and 48% and 80% on few cores. The 429 ms with OCPP on 6 cores came on a quiet host, so that tail is smaller but not gone. It was not traced.
