@@ -18,7 +18,14 @@ func (n *native) mayBreakLostCap() bool {
 
 func (n *native) keepsGrantForLostCap() bool {
 	hasLease := n.lease.sequence == 0 || n.lease.sequence == n.acknowledgedSequence && n.lease.terms.LimitAmps > n.lease.terms.FallbackAmps
-	return n.mayBreakLostCap() && hasLease && needsNoCut(n.Authority, n.Reported.LimitAmps)
+	return n.mayBreakLostCap() && hasLease && needsNoCut(n.Authority, n.Reported.LimitAmps) && !n.needsLowerFallback()
+}
+
+// needsLowerFallback reports whether the fallback exceeds the charger's share of an offline limit (S19).
+// It is false for firmware with unlisted steps, which could be sent only 0 A.
+func (n *native) needsLowerFallback() bool {
+	_, fallbackAmps := n.Authority.GetAccount().GetStanding(unit.DistantPast)
+	return n.getConfig().HasDynamicFallback && !n.hasUnlistedSteps && n.Authority.GetFallbackShare() < min(fallbackAmps, n.Reported.FallbackAmps)
 }
 
 // keepsGrantForLostCap delays the setup too, which the next epoch makes if a witness rules a lost cap out.

@@ -296,3 +296,18 @@ func TestFallbackThatARestoreHasAssumedLowersNoOther(t *testing.T) {
 	f.run(time.Minute)
 	require.Equal(t, []int32{20, 20}, f.listFallbacks())
 }
+
+func TestLowerOfflineLimitHoldsInARestoreWithoutAWitness(t *testing.T) {
+	f := newOfflineFixture(t, 64, 64, 2)
+	f.plug("a", "b")
+	f.run(raiseTime)
+	f.restoreIncompleteBackup(f.takeSnapshot())
+	f.clearLogs()
+	f.run(time.Minute)
+	require.Nil(t, f.getLatestGrant("a"), "the lease is not renewed")
+	require.Equal(t, []int32{32, 32}, f.listFallbacks())
+	f.lowerOfflineLimit(20)
+	require.Equal(t, []int32{10, 10}, f.listFallbacks())
+	f.run(time.Minute)
+	f.requireLimits(10, 10)
+}
