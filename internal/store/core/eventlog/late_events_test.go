@@ -58,10 +58,12 @@ func TestFormerOwnersViewOfATakeoverIsNoGap(t *testing.T) {
 
 func TestVehicleThatAFormerOwnerSeesAfterItsSuccessorIsNoGap(t *testing.T) {
 	for observedAt, expected := range map[time.Duration][]string{59 * time.Second: {"gap"}, 61 * time.Second: nil} {
-		f := newLateFixture(t)
-		f.report.UnixMicros = observedAt.Microseconds()
-		f.sendStates(newPlug("a", "plugged", 0, ""), newPlug("a", "plugged", 7, "van-7"))
-		assert.Equal(t, expected, f.takeEvents(), observedAt)
+		for _, plug := range []*wire.DepotEvent{newPlug("a", "plugged", 0, ""), newPlug("a", "plugged", 7, "van-7")} {
+			f := newLateFixture(t)
+			f.report.UnixMicros = observedAt.Microseconds()
+			f.sendStates(plug)
+			assert.Equal(t, expected, f.takeEvents(), "%v, session %d", observedAt, plug.Instance)
+		}
 	}
 }
 
