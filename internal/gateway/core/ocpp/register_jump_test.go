@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 // sendTransaction sends a message with the present time for each of registersWh, of which the first is the start and the last the end.
@@ -86,6 +87,20 @@ func TestSessionWhoseEndHasNoRegisterIsIncomplete(t *testing.T) {
 		require.Len(t, sessions, 1, name)
 		require.Equal(t, test.isIncomplete, sessions[0].LacksFinalReading, name)
 	}
+}
+
+// The last sample is 6 kWh too high, which the station could have delivered in its time.
+func TestFinalReadingBelowTheLastSample(t *testing.T) {
+	r := newRecordingRun(t, codec.Version16, 1)
+	r.sendTransaction(15*time.Minute, []int{lifetimeWh, lifetimeWh + 1000, lifetimeWh + 8000, lifetimeWh + 2000}, func(int) {})
+	sessions, _ := r.readRecords()
+	require.Len(t, sessions, 1)
+	require.True(t, sessions[0].LacksFinalReading)
+	var failure error
+	if actualWh := sessions[0].Amount.GetEnergyWh(); actualWh != 2000 {
+		failure = fmt.Errorf("expected 2000 Wh, got %d Wh", actualWh)
+	}
+	knownbug.ExpectFailure(t, t.Name(), "got 8000 Wh", failure)
 }
 
 func TestQueuedSampleOfEachQuarterHourIsReported(t *testing.T) {

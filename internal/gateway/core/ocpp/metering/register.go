@@ -81,6 +81,7 @@ func (r *Register) Record(reading Reading, takenAt time.Time, maxWatts uint32) {
 		energyWh > r.energyWh+jumpFactor*getDeliverableWh(r.risenAt, takenAt.Add(maxLinkDelay), maxWatts)+registerErrorWh
 	switch r.unconfirmedWh, r.isJumpUnconfirmed = 0, false; {
 	case energyWh <= r.energyWh:
+		r.hasJumped = r.hasJumped || reading.IsFinal && energyWh < r.energyWh-registerErrorWh
 		return
 	case energyWh <= r.energyWh+maxRiseWh:
 	case r.startWh == 0 && r.energyWh == 0 && energyWh > maxRiseWh+minLifetimeWh:
@@ -128,7 +129,7 @@ func (r *Register) IsMissing(reading Reading) bool {
 	return r.hasRegister && (reading.RegisterWh == nil || *reading.RegisterWh == 0 && r.getOriginWh()+r.energyWh > 0)
 }
 
-// HasJumped reports whether GetEnergyWh may be too low because of a jump.
+// HasJumped reports whether GetEnergyWh may be wrong because of a jump, or is far above the final reading.
 func (r *Register) HasJumped() bool {
 	return r.hasJumped
 }
