@@ -24,6 +24,8 @@ const (
 	collectionSlotCount = 20
 	// firstCollectionDelay keeps an epoch's first reports, which have every charger, out of its takeover.
 	firstCollectionDelay = time.Second
+	// After a pause of the process, the next reports wait for the Statuses in its sockets. The later ones date the earlier ones.
+	minPause, delayAfterPause = time.Second, 500 * time.Millisecond
 	// maxEndedBytes bounds the encoded reports of ended epochs that wait for the record store.
 	maxEndedBytes = 128 << 20
 	// formerOwnerDelay is how long an epoch's first events wait after an outage of the record store. The
@@ -92,7 +94,8 @@ func (r *recordReporter) run(ctx context.Context) {
 	defer cancel()
 	r.epochs = map[*depot]*epochReports{}
 	for mode := accounting.Periodic; mode != accounting.Final; {
-		if wait.Sleep(ctx, accounting.CollectionPeriod/collectionSlotCount) != nil {
+		sleptAt := r.controller.readClock()
+		if wait.Sleep(ctx, accounting.CollectionPeriod/collectionSlotCount) != nil || r.controller.readClock()-sleptAt > minPause && wait.Sleep(ctx, delayAfterPause) != nil {
 			mode = accounting.Final
 		}
 		now := r.controller.readClock()

@@ -10,6 +10,6 @@ Case: `energy-paused-owner-misdates-session`. Found by the independent test of t
 
 **Test.** `TestStatusIsDatedByTheChargersClock`.
 
-**What remains.** A new owner's first Status has no earlier one, so its delay still counts.
+A first Status has no earlier one, so [the later ones bound it](energy-first-status-in-pause-misdates-session.md).
 
 **Cost.** 32 bytes for each charger. Firmware whose clock stops in a suspend, against the protocol, has its times dated early until the 2% have made that up, or until its next boot or takeover.

@@ -99,11 +99,16 @@ func (c *Collector) RecordStatus(now unit.Instant, source Charger, status *charg
 	}
 	sender := &c.chargers[source.Handle]
 	at := sender.statusTime.advance(now, status)
+	if sender.statusTime.measureDelay(at.sendTime) > minCorrectedDelay {
+		for index := range sender.connectors {
+			sender.connectors[index].redateReadings(at.sendTime)
+		}
+	}
 	sender.id, sender.maxWatts, sender.statusTime = source.ID, max(source.MaxWatts, 1), at
 	if sender.identifiesSessions = sender.identifiesSessions || len(status.Connectors) > 0 || status.Ocpp != nil; !sender.identifiesSessions {
 		c.addReading(sender.getConnector(1), reading{
 			start: unit.DistantPast, takenAt: at.sentAt, energyWh: status.SessionEnergyWh, hasEnded: status.DemandMaxAmps == 0,
-			mayFollowGap: at.followsSilence, unobservedSince: at.previousAt,
+			mayFollowGap: at.followsSilence, unobservedSince: at.previousAt, source: at.sendTime,
 		})
 	}
 	for _, reported := range status.Connectors {
@@ -132,7 +137,7 @@ func (c *Collector) recordConnector(at statusTime, handle int, target *connector
 			sessionID: session.Id, start: at.convert(session.StartedAt, unit.DistantPast), takenAt: at.convert(takenAt, at.sentAt),
 			energyWh: session.EnergyWh, vehicleID: findVehicle(session.VehicleKey),
 			startRegisterWh: session.GetStartRegisterWh(), hasRegister: session.StartRegisterWh != nil, lacksFinalReading: session.LacksFinalReading && session.EndedAt != 0,
-			unobservedSince: at.previousAt,
+			unobservedSince: at.previousAt, source: at.sendTime,
 		}
 	}
 	ended := reported.EndedSessions[max(len(reported.EndedSessions)-wire.MaxRepeatedSessionCount+1, 0):]
@@ -176,6 +181,6 @@ func (c *Collector) recordIdleRegister(at statusTime, target *connector, reporte
 	target.hasIdleRegister, target.idleAfterID, c.hasBoundary = true, last.GetId(), true
 	target.queueReading(reading{
 		sessionID: last.GetId(), start: unit.DistantPast, takenAt: at.convert(reported.RegisterSampledAt, at.sentAt),
-		startRegisterWh: *reported.RegisterWh, hasEnded: true, hasRegister: true, isIdle: true,
+		startRegisterWh: *reported.RegisterWh, hasEnded: true, hasRegister: true, isIdle: true, source: at.sendTime,
 	})
 }

@@ -22,6 +22,8 @@ type reading struct {
 	// mayFollowGap is set if the charger may have had unreported sessions since unobservedSince. That is unit.DistantPast before the first Status.
 	mayFollowGap    bool
 	unobservedSince unit.Instant
+	// source is the time of its Status.
+	source sendTime
 }
 
 // connector keeps only the readings that the store needs: a session's first and last, and those on both sides of an interval's end.
@@ -75,6 +77,22 @@ func (c *Collector) addReading(target *connector, next reading) {
 		target.queueLatest()
 	}
 	c.hasBoundary = c.hasBoundary || isBoundary
+}
+
+// redateReadings moves the unreported readings back if later shows that their Status was sent before it was assumed to be.
+func (c *connector) redateReadings(later sendTime) {
+	c.latest.redate(later)
+	for index := range c.queued {
+		c.queued[index].redate(later)
+	}
+}
+
+func (r *reading) redate(later sendTime) {
+	if delay := r.source.measureDelay(later); delay > 0 {
+		if r.source.sentAt, r.takenAt = r.source.sentAt.Add(-delay), r.takenAt.Add(-delay); r.start != unit.DistantPast {
+			r.start = r.start.Add(-delay)
+		}
+	}
 }
 
 func (c *connector) queueLatest() {

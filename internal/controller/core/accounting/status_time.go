@@ -14,14 +14,29 @@ const (
 	maxAgeMicros = int64(10 * 365 * 24 * time.Hour / time.Microsecond)
 	// driftDivisor allows for a charger's clock that is 1% slow, and an owner's that is 1% fast.
 	driftDivisor = 50
+	// minCorrectedDelay is above the usual jitter of a link.
+	minCorrectedDelay = 100 * time.Millisecond
 )
 
-// statusTime relates a charger's clock to the owner's. Its zero value precedes the first Status.
-type statusTime struct {
-	// sentAt is the latest instant at which the charger can have sent the Status with bootID and clock.
+// sendTime has the latest instant at which a charger can have sent the Status with bootID and clock.
+type sendTime struct {
 	sentAt unit.Instant
 	bootID uint64
 	clock  int64
+}
+
+// measureDelay returns by how much t.sentAt is too late, as far as a later Status shows. The first of a boot has no other bound.
+func (t sendTime) measureDelay(later sendTime) time.Duration {
+	elapsedMicros := later.clock - t.clock
+	if t.bootID != later.bootID || t.clock == 0 || elapsedMicros <= 0 || elapsedMicros > maxAgeMicros {
+		return 0
+	}
+	return t.sentAt.Sub(later.sentAt) + time.Duration(elapsedMicros-elapsedMicros/driftDivisor)*time.Microsecond
+}
+
+// statusTime relates a charger's clock to the owner's. Its zero value precedes the first Status.
+type statusTime struct {
+	sendTime
 	// previousAt is the sentAt of the previous Status that this owner has received, or unit.DistantPast.
 	previousAt     unit.Instant
 	followsSilence bool
@@ -30,7 +45,7 @@ type statusTime struct {
 // advance returns the time of the charger's next status. That may have waited on its way, as for a paused owner,
 // so the earlier ones of its boot can bound it better than receivedAt.
 func (t statusTime) advance(receivedAt unit.Instant, status *chargerpb.Status) statusTime {
-	next := statusTime{sentAt: receivedAt, bootID: status.BootId, clock: status.Clock, previousAt: unit.DistantPast}
+	next := statusTime{sendTime: sendTime{receivedAt, status.BootId, status.Clock}, previousAt: unit.DistantPast}
 	isFirst := t == statusTime{}
 	if !isFirst {
 		next.previousAt = t.sentAt
