@@ -15,6 +15,9 @@ import (
 // relayDelay bounds the time for which such a message is kept from the CSMS. A repetition within it is no duplicate there.
 const relayDelay = time.Second
 
+// maxOptionalHold is how long a queued sample waits for the owner to have its energy. It never blocks the queue.
+const maxOptionalHold = 100 * time.Millisecond
+
 // heldCall is a message that waits for the store.
 type heldCall struct {
 	// frame and receivedAt are those of its latest repetition.
@@ -29,6 +32,8 @@ type heldCall struct {
 	hasFailed bool
 	// blocksQueue is set once it has waited for csms.ErrorDelay.
 	blocksQueue bool
+	// isOptional is set if it changes no handover, and waits only so that the next message does not supersede its Status.
+	isOptional bool
 }
 
 // holdRepetition reports whether frame repeats the held call, which it then replaces.
@@ -93,7 +98,7 @@ func (s *Session) stepHeldCall(now time.Time) {
 	}
 	hasWaited := func(delay time.Duration) bool { return s.isDue(now, held.receivedAt.Add(delay)) }
 	// The stop of a charger that follows no limit needs the transaction's id, and must see the next start (O11).
-	if s.awaitStorage(now, &held.storageRequest) || s.admission.refusesTransactions && (held.isDispatched || hasWaited(relayDelay)) {
+	if s.awaitStorage(now, &held.storageRequest) || held.isOptional && hasWaited(maxOptionalHold) || s.admission.refusesTransactions && (held.isDispatched || hasWaited(relayDelay)) {
 		if !held.hasFailed || held.result == nil {
 			s.releaseHeldCall(now)
 		}

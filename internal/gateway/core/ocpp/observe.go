@@ -46,10 +46,9 @@ func (s *Session) handleCall(now time.Time, frame codec.Frame) (isQueuedBilling 
 		return isQueuedBilling
 	}
 	isRepeatable := csms.IsTransactional(frame) && !origin.IsTriggered
+	// A Status has only the latest energy, so the owner needs one for each quarter of an hour in a queue.
+	startsInterval := isQueuedBilling && wire.GetEnergyIntervalStart(message.OccurredAt.UnixMicro()) != wire.GetEnergyIntervalStart(s.observation.transactionReportedAt.UnixMicro())
 	if isRepeatable {
-		// A Status has only the latest energy, so the owner needs one for each quarter of an hour in a queue.
-		previousMicros := s.observation.transactionReportedAt.UnixMicro()
-		s.isStatusDue = s.isStatusDue || isQueuedBilling && wire.GetEnergyIntervalStart(message.OccurredAt.UnixMicro()) != wire.GetEnergyIntervalStart(previousMicros)
 		s.observation.transactionReportedAt = message.OccurredAt
 	}
 	s.passHeldCall(now, isRepeatable)
@@ -58,8 +57,8 @@ func (s *Session) handleCall(now time.Time, frame codec.Frame) (isQueuedBilling 
 		needsStorage := s.logSession(now, frame.Action, message, values)
 		s.scheduleUnsetClockCheck(now)
 		s.isStatusDue = s.isStatusDue || !isQueuedBilling && isObserved(frame.Action)
-		if needsStorage && isRepeatable && !s.config.IsExperiment {
-			s.held = &heldCall{frame: frame, origin: origin, receivedAt: now}
+		if (needsStorage || startsInterval) && isRepeatable && !s.config.IsExperiment {
+			s.held = &heldCall{frame: frame, origin: origin, receivedAt: now, isOptional: !needsStorage}
 			return isQueuedBilling
 		}
 	}

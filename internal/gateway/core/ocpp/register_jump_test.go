@@ -119,6 +119,21 @@ func TestQueuedSampleOfEachQuarterHourIsReported(t *testing.T) {
 	require.Subset(t, reportedWh, []int64{1500, 3000, 4500, 6000})
 }
 
+func TestQueuedSampleWaitsOnlyBrieflyForTheOwner(t *testing.T) {
+	h := newReportingHarness(t, codec.Version16)
+	h.skipTime(3 * time.Hour)
+	h.connect()
+	h.sendGrant(20, 20)
+	startedAt := h.now.Add(-2 * time.Hour)
+	transaction := h.startTransaction(startedAt, "A", lifetimeWh)
+	h.lacksOwner = true
+	h.receive(`[2,"samples","MeterValues",{"connectorId":1,"transactionId":%s,"meterValue":[{"timestamp":%q,"sampledValue":[{"value":"%d"}]}]}]`,
+		transaction.id, codec.FormatTime(startedAt.Add(15*time.Minute)), lifetimeWh+100)
+	require.Zero(t, h.countReplies("samples", codec.TypeResult))
+	h.advance(200 * time.Millisecond)
+	require.Equal(t, 1, h.countReplies("samples", codec.TypeResult))
+}
+
 // A charger without a clock dates each queued message when it sends it.
 func TestEnergyFromTheQueueOfAChargerWithoutAClockIsNoJump(t *testing.T) {
 	registersWh := []int{lifetimeWh}
