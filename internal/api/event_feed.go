@@ -54,7 +54,10 @@ type eventFeed struct {
 	// cursor is valid once hasCursor is set.
 	cursor    eventCursor
 	hasCursor bool
-	page      eventPage
+	// taken is the cursor of the next event. Unlike cursor, it passes what the stores have left out only once the reader has been told.
+	// So an event that is read again from the reader's last cursor has the same one.
+	taken eventCursor
+	page  eventPage
 	// ruleVersions has, for some rules, the version of the latest change that the cursor has passed.
 	ruleVersions map[string]uint64
 }
@@ -81,6 +84,7 @@ func (s *server) newEventFeed(ctx context.Context, caller *wire.Token, input *ev
 	if _, err := fmt.Sscanf(after, eventCursorFormat, &f.cursor.auditNumber, &f.cursor.eventNumber, &f.cursor.groupChecksum); f.hasCursor && (err != nil || f.cursor.String() != after) {
 		return nil, invalid.Errorf("after", after, "must be the cursor of an earlier event")
 	}
+	f.taken = f.cursor
 	// A reader that resumes may still need the last events of a removed depot.
 	if input.Depot != "" && !f.hasCursor {
 		return f, s.checkDepotExists(ctx, caller, input.Depot)
@@ -129,7 +133,8 @@ func (f *eventFeed) restartFeed(ctx context.Context, groupChecksum uint32) (even
 	if err != nil {
 		return f.page, err
 	}
-	if f.cursor = (eventCursor{audit.LatestAuditNumber, stored.LastNumber, groupChecksum}); f.hasCursor {
+	f.cursor = eventCursor{audit.LatestAuditNumber, stored.LastNumber, groupChecksum}
+	if f.taken = f.cursor; f.hasCursor {
 		f.addGap("", "the cursor is from another cluster, or from before a restore; the stream goes on from now")
 	}
 	clear(f.ruleVersions)
@@ -139,7 +144,7 @@ func (f *eventFeed) restartFeed(ctx context.Context, groupChecksum uint32) (even
 
 // addGap follows a move of the cursor, so that no two events have the same.
 func (f *eventFeed) addGap(depotID, detail string) {
-	f.page.events = append(f.page.events, client.Event{Cursor: f.cursor.String(), Type: client.EventGap, Time: time.Now().UTC(), Depot: depotID, Detail: detail})
+	f.page.events = append(f.page.events, client.Event{Cursor: f.taken.String(), Type: client.EventGap, Time: time.Now().UTC(), Depot: depotID, Detail: detail})
 }
 
 // addStoredGap gives the late events the cursor of their gap. Only a gap for deleted events has the time of the read.
@@ -167,7 +172,7 @@ func (f *eventFeed) selectsEvent(event client.Event) bool {
 
 func (f *eventFeed) addEvent(event client.Event) {
 	if f.selectsEvent(event) {
-		event.Cursor = f.cursor.String()
+		event.Cursor = f.taken.String()
 		f.page.events = append(f.page.events, event)
 	}
 }
@@ -179,6 +184,7 @@ func (f *eventFeed) addEvents(stored *wire.EventPage, changes *ruleChanges) {
 		if f.cursor.eventNumber = stored.LastNumber; len(stored.Events) > 0 {
 			f.cursor.eventNumber = stored.Events[0].Number - 1
 		}
+		f.taken.eventNumber = f.cursor.eventNumber
 		f.addGap("", deletedEventsDetail)
 	}
 	f.page.hasMore = true
@@ -189,7 +195,7 @@ func (f *eventFeed) addEvents(stored *wire.EventPage, changes *ruleChanges) {
 		if changes.needsNextPage() {
 			return
 		}
-		switch f.cursor.eventNumber = event.Number; {
+		switch f.cursor.eventNumber, f.taken.eventNumber = event.Number, event.Number; {
 		case f.isOutdated(event):
 		case event.Kind == wire.DepotEvent_KIND_GAP:
 			f.addStoredGap(event)

@@ -110,7 +110,7 @@ func (f *eventFeed) addRuleEvents(changes *ruleChanges, isDue func(*wire.AuditEn
 			return
 		}
 		f.addAuditGaps(changes, entry.Number)
-		if f.cursor.auditNumber = entry.Number; entry.Rule != nil || entry.PreviousRule != nil {
+		if f.cursor.auditNumber, f.taken.auditNumber = entry.Number, entry.Number; entry.Rule != nil || entry.PreviousRule != nil {
 			// Most changes are of operator rules, which have no enforcement events.
 			if _, isKnown := f.ruleVersions[entry.SubjectId]; isKnown || entry.Rule.HasCapHistory() && len(f.ruleVersions) < maxRuleVersionCount {
 				f.ruleVersions[entry.SubjectId] = entry.Version
@@ -126,7 +126,7 @@ func (f *eventFeed) addRuleEvents(changes *ruleChanges, isDue func(*wire.AuditEn
 func (f *eventFeed) addAuditGaps(changes *ruleChanges, endNumber uint64) {
 	for ; len(changes.gaps) > 0 && changes.gaps[0].Number <= endNumber; changes.gaps = changes.gaps[1:] {
 		gap := changes.gaps[0]
-		f.cursor.auditNumber = gap.Number
+		f.cursor.auditNumber, f.taken.auditNumber = gap.Number, gap.Number
 		f.addGap("", fmt.Sprintf("changes of %s rules up to %s are no longer kept", gap.Tier, time.UnixMicro(gap.UnixMicros).UTC().Format(time.RFC3339)))
 	}
 }

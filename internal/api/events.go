@@ -95,7 +95,7 @@ func (s *server) streamEvents(ctx context.Context, caller *wire.Token, input *ev
 		// After any error the client reconnects, and so learns its cause.
 		for writtenAt := (time.Time{}); err == nil; page, err = feed.readPage(ctx) {
 			if len(page.events) > 0 || time.Since(writtenAt) >= client.EventHeartbeatInterval {
-				if writtenAt = time.Now(); s.writeEvents(ctx, caller, writer, page) != nil {
+				if writtenAt, feed.taken = time.Now(), feed.cursor; s.writeEvents(ctx, caller, writer, page) != nil {
 					return
 				}
 			}

@@ -16,6 +16,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/core/eventlog"
 	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
 	"github.com/veltra-depots/ampgrant/pkg/client"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 type fakeEventStore struct {
@@ -219,6 +220,26 @@ func TestFollowerAndReplayHaveTheSameEvents(t *testing.T) {
 	assert.Equal(t, expected, replayed)
 }
 
+func TestRepeatedEventHasTheSameCursor(t *testing.T) {
+	f, errEnd := newFixture(t), errors.New("end of the test")
+	readFirstCursor := func(filter client.EventFilter) (cursor string) {
+		err := f.admin.FollowEvents(t.Context(), filter, client.EventHandler{HandleEvent: func(event client.Event) error { cursor = event.Cursor; return errEnd }})
+		require.ErrorIs(t, err, errEnd)
+		return cursor
+	}
+	for index, filter := range []client.EventFilter{{Types: []string{"rule.saved"}}, {Types: []string{"vehicle.plugged"}}, {Tier: "safety"}, {Depot: "north"}} {
+		_, filter.After = readEvents(t, f.admin, filter)
+		f.saveCap(fmt.Sprint("cap-", index), "safety", client.Scope{Depot: "north"})
+		if index == 1 {
+			f.reportPlug(eventlog.DefaultRetention, "north", "n1")
+		}
+		expected := readFirstCursor(filter)
+		f.reportPlug(eventlog.DefaultRetention, "south", fmt.Sprint("s", index))
+		f.saveCap(fmt.Sprint("other-", index), "operator", client.Scope{Depot: "south"})
+		assert.Equal(t, expected, readFirstCursor(filter), filter)
+	}
+}
+
 func TestLogWithoutAuditNumberKeepsTheOrderOfEachRule(t *testing.T) {
 	f, north := newFixture(t), client.Scope{Depot: "north"}
 	f.freezeAuditNumber(true)
@@ -243,6 +264,20 @@ func TestLateReportKeepsTheOrderOfItsRule(t *testing.T) {
 	f.reportEnforcement("a", version)
 	texts, _ := readEvents(t, f.admin, client.EventFilter{After: afterDeletion})
 	assert.Empty(t, texts)
+}
+
+// The event has the time 0, so its report has waited for long, as at an offline site node.
+func TestEnforcementThatAnOutageDelaysPastItsRuleIsAGap(t *testing.T) {
+	f := newFixture(t)
+	version := f.saveCap("a", "safety", client.Scope{Depot: "north"})
+	f.deleteCap("a")
+	_, afterDeletion := readEvents(t, f.admin, client.EventFilter{})
+	f.reportEnforcement("a", version)
+	var failure error
+	if texts, _ := readEvents(t, f.admin, client.EventFilter{After: afterDeletion}); len(texts) == 0 {
+		failure = errors.New("the stream has neither the event nor a gap")
+	}
+	knownbug.ExpectFailure(t, t.Name(), "neither the event nor a gap", failure)
 }
 
 func TestOpenStreamOmitsOnlyTheEventsOfReplacedVersions(t *testing.T) {
@@ -334,6 +369,7 @@ func TestDepotFilterUsesTheLabelsOfTheTime(t *testing.T) {
 
 func TestEachGapHasACursorOfItsOwn(t *testing.T) {
 	f := &eventFeed{input: &eventsInput{}, types: map[client.EventType]bool{client.EventRuleSaved: true}, ruleVersions: map[string]uint64{}, cursor: eventCursor{auditNumber: 1, eventNumber: 1}}
+	f.taken = f.cursor
 	f.addEvents(&wire.EventPage{HasGap: true, LastNumber: 7}, &ruleChanges{
 		entries:   []*wire.AuditEntry{{Number: 3, Action: "put_rule", Rule: &wire.Rule{Id: "a", Scope: &wire.Scope{Fleet: true}}}},
 		gaps:      []*wire.AuditGap{{Number: 2}, {Number: 5}, {Number: 9}},

@@ -161,3 +161,16 @@ func TestLateEventsKeepTheOrderOfTheirDepot(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, t.Name(), "follows the later one", failure)
 }
+
+func TestEventOfATotalFollowsThoseThatItsDepotHasQueued(t *testing.T) {
+	f := newFixture(t)
+	total := &wire.DepotEvent{Kind: wire.DepotEvent_KIND_ENFORCEMENT, RuleId: "total", State: "enforced", Instance: 1, CoveredDepots: []*wire.CoveredDepot{{Id: "north"}}}
+	require.NoError(t, ApplyTotalStates(&f.store, wire.Version, f.retention, 200, &wire.TotalStates{Events: []*wire.DepotEvent{total}}))
+	f.report.UnixMicros = 100
+	f.sendStates(newPlug("a", "plugged", 1, "van-1"))
+	var failure error
+	if events := f.readPage(&wire.EventQuery{AfterNumber: &f.readNumber}).Events; events[1].UnixMicros < events[0].UnixMicros {
+		failure = errors.New("the earlier event follows the later one")
+	}
+	knownbug.ExpectFailure(t, t.Name(), "follows the later one", failure)
+}
