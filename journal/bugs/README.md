@@ -23,7 +23,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 | [Dashboard](#dashboard) | 9 |
 | [Tests and open faults](#tests-and-open-faults) | 6 |
 | [After v0.4.0](#after-v040) | 3 |
-| [After v0.5.0](#after-v050) | 349 |
+| [After v0.5.0](#after-v050) | 360 |
 
 ## OCPP: billing and the CSMS
 
@@ -503,6 +503,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [One offline depot made the fleet's list of chargers fail](clients-offline-depot-fails-charger-list.md)
 - [An OpenADR report selected its depots by their present labels](clients-openadr-report-uses-present-labels.md)
 - [A limited readiness list omitted `unknown` vehicles](clients-readiness-limit-drops-unknown.md)
+- [An event that a filtered webhook got twice had two cursors](clients-repeated-webhook-has-another-cursor.md)
 - [A takeover announced a charging vehicle as not plugged in](clients-takeover-repeats-at-risk-event.md)
 - [A closed site's unreachable chargers filled a total for ever](closed-site-fills-total.md)
 - [A site's restart stopped the vehicles of other depots](closure-stops-other-depots.md)
@@ -523,6 +524,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [An early remote stop reached the charger under the CSMS's transaction id](early-call-keeps-csms-id.md)
 - [An edit soon after a takeover stopped a vehicle](edit-forgets-sum-bounds.md)
 - [The end of a presumed sum stopped a vehicle beside a slow charger](end-of-presumed-sum-stops-vehicle.md)
+- [A session was dated late if the first Status of its boot waited for a paused owner](energy-first-status-in-pause-misdates-session.md)
 - [A paused owner dated a session late](energy-paused-owner-misdates-session.md)
 - [`rule.enforced` could follow the deletion or replacement of its rule](enforcement-event-follows-its-rules-change.md)
 - [Equal notifications of one second reached the CSMS as one](equal-notifications-merged.md)
@@ -534,6 +536,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [In a long outage, failed samples made the gateway disconnect a charger in a loop](failed-notifications-lock-out-charger.md)
 - [A stop under a deep cap read `ready`, and a charger without power read `on_track`](false-ends-of-charging.md)
 - [A faulty WebSocket handshake rejected an offline charger's billing messages](faulty-upgrade-rejects-billing.md)
+- [A sample that was too high overrode a lower final reading](final-reading-below-a-sample.md)
 - [`cluster finalize` succeeded right after a store was killed](finalize-after-a-kill.md)
 - [The first grant after a restore dropped the worst-case share](first-grant-after-restore-drops-share.md)
 - [A charged and parked van read `short` after an edit or a takeover](fleet-charged-van-reads-overdue.md)
@@ -575,6 +578,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [A gateway's failure just after another's repair delayed cuts by seconds](gateway-second-failure-after-repair.md)
 - [A gateway without the stored passwords called a correct one wrong](gateway-unloaded-passwords-answer-401.md)
 - [At a grid meter, a taper lowered a base load that was above its maximum](grid-meter-taper-above-maximum.md)
+- [The cap history read `enforced` for a change that its owner lacked](history-covers-unapplied-change.md)
 - [An idle charger reserved a fallback that it could not get](idle-charger-reserves-unusable-fallback.md)
 - [An idle site held all of a scheduled total](idle-offline-site-takes-scheduled-total.md)
 - [The gap of a depot that joined a total started with an earlier edit](join-extends-gap-of-total.md)
@@ -617,14 +621,18 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [A lowered total stayed exceeded beside an offline site](lowered-total-ignores-offline-site.md)
 - [A billing call that could not be parsed was answered and dropped](malformed-billing-call-dropped.md)
 - [Merged labels hid parts of the history without a gap](merged-labels-hide-history.md)
+- [A vehicle stopped whenever its depot exported power](meter-export-stops-vehicle.md)
 - [Status showed 0 A for an OCPP charger whose limit was unknown](new-ocpp-connection-reads-zero.md)
 - [A new total gave out spare current that a slow charger still held](new-total-gives-held-spare-current.md)
 - [Faults of billing and of OCPP limits that cannot be fixed](ocpp-billing-and-guard-limits.md)
 - [A clock that jumped ahead stopped its vehicle until the next periodic reading](ocpp-clock-jump-ends-lease.md)
+- [An offline start with the depot's tag joined the previous driver's session](ocpp-depot-tag-continues-departed-session.md)
+- [A depot with a faulted connector read `ok`](ocpp-faulted-connector-reads-ok.md)
 - [Sessions were moved by an hour after a charger's clock had been corrected offline](ocpp-inherited-zone-misdates-session.md)
 - [An inlet's energy register replaced the outlet's](ocpp-inlet-register-replaces-outlet.md)
 - [A late `Transaction.Begin` doubled a part of the depot's energy](ocpp-late-begin-sample-doubles-energy.md)
 - [The late end of a departed vehicle was resumed for the next one](ocpp-late-end-resumes-next-vehicle.md)
+- [After a short stay in an outage of the store, the next vehicle is started](ocpp-late-short-stay-resumes-next-vehicle.md)
 - [The repeated stop of an earlier transaction ended the running session](ocpp-late-stop-ends-next-session.md)
 - [A reconnect split a transaction that kept the charger's own id](ocpp-local-id-splits-session.md)
 - [Sessions of a charger in local time were dated hours early](ocpp-local-time-misdates-session.md)
@@ -776,12 +784,14 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [A site that started on a full disk never sent its spool](sites-start-on-full-disk-withholds-records.md)
 - [Status reads blocked the grid readings of a site's depot](sites-status-reads-delay-meter-cut.md)
 - [Over a slow uplink a site never connected, or never sent a record](sites-uplink-over-one-second-never-connects.md)
+- [A controller that lacked CPU kept its depots](slow-controller-keeps-its-depots.md)
 - [A slow record follower stopped the transfer of the history](slow-record-follower-stops-history-transfer.md)
 - [One slow successor throttled the writes of the whole fleet](slow-takeover-throttles-fleet.md)
 - [Slow uploads of one depot delayed a safety cut in another by 39 s](slow-uploads-delay-safety-cut.md)
 - [A legal upgrade with two `Connection` lines got status 400](split-connection-header-refused.md)
 - [Stalled uploads of one depot delayed a safety cut in another by 38 s](stalled-uploads-delay-safety-cut.md)
 - [Standby current that followed its own withdrawal stopped an arriving vehicle](standby-grant-overtakes-withdrawal.md)
+- [Gateways that had lacked CPU did not recover](starved-gateways-do-not-recover.md)
 - [Totals, brief faults and many caps had no events](states-without-events.md)
 - [After the store's clock was set back, an exceeded cap read `enforced`](step-back-keeps-stepped-bound.md)
 - [Firmware without steps left a part of the offline limit unused](stepless-firmware-wastes-offline-share.md)
@@ -801,6 +811,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [A new admin token gets 403 for billing while one store's disk is slow](store-slow-disk-refuses-new-admin-token.md)
 - [A takeover in an outage of the record store dropped events](store-takeover-drops-queued-events.md)
 - [A takeover in an outage of the record store dropped sessions](store-takeover-drops-queued-sessions.md)
+- [A cap of 0 A read `enforced` beside a sample of 50 A](suspected-draw-at-zero-limit.md)
 - [Each takeover started a new minimum pause at `uncontrolled` chargers](takeover-pauses-waiting-uncontrolled-vehicle.md)
 - [A takeover stopped a vehicle in another depot of a total](takeover-raises-lowest-budget.md)
 - [A takeover's reports kept audit entries from the record store](takeover-reports-starve-transfer.md)
