@@ -56,3 +56,13 @@ It then failed once more at a load average of 200, when a controller timed out.
 With that, 3 of 20 concurrent runs on a busy machine still failed. In the two that we traced, a controller had timed out, and the history showed a gap instead of the excess.
 A starved node fails over, and many end-to-end tests assume that none does. So `.ci/run` now finishes the linters and the deterministic tests before it starts any cluster.
 That gives up the gain of running them side by side.
+
+## Stalls of the host
+
+A run at ea5b30bf failed six end-to-end tests, all within two periods of about two minutes. In them, stores had no leader for 30 s, and an idle cluster on two reserved cores logged that it had "stalled for 77% of the time".
+Nothing recorded the machine then. Eleven minutes later, `vmstat` showed 85 to 93% of steal for 40 s, so the host is the likely cause. No test was changed, since a cluster without CPU cannot keep a lease.
+
+## The report before an outage
+
+On two cores, `TestSiteReallocatesThroughAnOutage` cut the uplink within a second of the site's start. The store's latest report still counted two OCPP chargers without a setup at 64 A, which is a true bound, and the test waited for 60 A.
+`cutUplink` now first waits for a report within the offline limit. All other tests passed in that run of `scripts/test.sh` at f9ee1239, which took 91 minutes.

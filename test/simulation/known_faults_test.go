@@ -152,3 +152,15 @@ func (w *world) runCorrectionAfterStep() {
 		w.oracle.reportViolation(PropertyAdmission, "%v rises from 0 A before the restore is confirmed", s)
 	}
 }
+
+// The cause is not traced, so no directed sequence shows it yet.
+func TestHistoryOfASiteHasTheAmountOfABriefExcess(t *testing.T) {
+	t.Parallel()
+	options := getTestOptions(t, "TestSlowSessionSchedules/sites")
+	options.Seed = 970000487
+	var failure error
+	if _, violation := Run(options); violation != nil {
+		failure = violation
+	}
+	knownbug.ExpectFailure(t, "brief excess at a site", "but the history has less", failure)
+}
