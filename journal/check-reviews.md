@@ -4,18 +4,18 @@ A `Check-change:` trailer marks a commit that changes what a test or checker acc
 release cd1c64c, and of those without a trailer that edit a checker or replace lines of a test. Each review was by a model that wrote none of them.
 It judged by the diff whether a limit, wait, workload, seed, expected value or exemption is looser, whether the old check was wrong, and whether the new one is as strict.
 
-## The commits after 757f0eda up to ea5b30bf
+## The commits after 757f0eda up to 12e1b272
 
 This is an independent review, run by a model. It read every replaced or deleted line of a test, checker, script or seed list, and compared each new script with the tester's original. All those that have one are equal.
 It read only some of the added tests, and ran no sweep, end-to-end test or case script of these commits. [The recorded check](recorded-check.md#on-the-final-code) has its runs.
-Nobody has reviewed its own commits, 00272a61 and "Test a former owner's late demand and late vehicle separately".
+Nobody has reviewed its own commits, 00272a61 and 461e7011.
 
 ### Looser than their reasons
 
 | Commit | What it changes | Verdict |
 |---|---|---|
 | 7ea211c7 | The test of a former owner's late demand sends a late vehicle in the same report. No trailer. | **Dropped a case**: the vehicle's `gap` hid a missing one for the demand. Each is now sent alone, and both pass. |
-| c228ed5d | A rule's save no longer overtakes an event that was logged before it. A new test requires that a replay lacks a late `rule.enforced`, as a follower did. | The new order is right. But **the omission has no `gap`**, and the manual was narrowed without a known fault. 418a1bc9 did the same to the order of a depot's events, which those of totals can overtake. Both now have a row. |
+| c228ed5d | A rule's save no longer overtakes an event that was logged before it. A new test requires that a replay lacks a late `rule.enforced`, as a follower did. | The new order is right. But **the omission has no `gap`**, and the manual was narrowed without a known fault. 418a1bc9 did the same to the order of a depot's events, which those of totals can overtake. 4f8b0f44 lists both. |
 
 ### Accepted
 
@@ -23,10 +23,11 @@ Nobody has reviewed its own commits, 00272a61 and "Test a former owner's late de
 |---|---|---|
 | f9ee1239 | Two end-to-end tests with a restore no longer run in parallel. | Their limits and waits are the same, and both assume a restore within a lease. The lost load had shown [a slow restore](bugs/restore-waits-for-serial-fsyncs.md), which edd555d6 shortens. No test bounds its duration. |
 | 418a1bc9 | A `gap` no longer lists the end of a session that the successor logs. | The old value repeated an event, and new tests cover both outcomes. The changes of conditions, caps and risks in the 5 s of a takeover now get no `gap`, like those of a time without an owner. |
+| 18ca77b6 | The end-to-end tests wait for the site's report before they cut its uplink. | The earlier figure of 64 A was a true bound, and 60 A is still required. These tests no longer cut an uplink before the OCPP chargers' setup is reported. |
 | 8f034c51 | An urgent flush gets a wider window instead of none. | The old test required the fault. A new one bounds the window on both sides. |
 | 7fe16aa0 | Three stops in a restore are expected failures again. A sweep with tolerated violations is skipped instead of passing. | The safety checks and the bound of 40 in a million are the same. The commit also adds conditions to P2, P4, P5 and the billing promise, which other pages had stated. |
 | 2bf5521c | The expected failure of a lower offline limit becomes a test, and one with a silent charger takes its place. No trailer. | The test requires exact fallbacks after 5 s, instead of their sum after a minute. The rest has a row. |
-| 2649d027, 8a362579, 59400a63, c6c4685b | Ten new seeds are checked only for safety. | They are new finds, and none had to pass before. Their assignment to listed faults was not traced again. |
+| 2649d027, 8a362579, 59400a63, c6c4685b, 12e1b272 | 13 new seeds are checked only for safety. | They are new finds, and none had to pass before. Their assignment to listed faults was not traced again. |
 
 These are sound:
 

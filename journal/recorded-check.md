@@ -72,3 +72,17 @@ Seeds 9101 and 9102 ran without these additions at 3910687e, and 9103 to 9108 wi
 | A billing message arrived twice | 9101 | The check. It missed the outbox's mark for an id with a suffix. |
 | The same, without a mark | 9102, 9105, 9106 | A known fault that had no exemption: the CSMS's reply is lost while the outbox is unreachable. |
 | A site's final status got 503 | 9103 | The load. The status listed 2,100 active rules, which did not pass the uplink in 3 s. Those rules now start tomorrow. |
+
+## On the final code
+
+A model that wrote none of the product made these runs, without `--latency`. None exceeded a rating or a cap, or lost a write outside a restore's last second.
+
+| Product code | Seed | Result | Cause |
+|---|---|---|---|
+| 9aad7804 | 9101 | A depot never recovered | The check. The last cap was 27 A above an `uncontrolled` charger of 32 A, so `over_cap` was right. Since 00272a61 the check requires that condition, and then deletes the cap. |
+| | | 47 billing duplicates | That timeout. The run ended before it read the outbox's marks, of which there were 67. The CSMS had dropped its reply to each of the 47. |
+| 9aad7804 | 9101, corrected check | Two sessions of 4 s were listed 32 s late, with 0 s | [The product](bugs/energy-first-status-in-pause-misdates-session.md). A site was paused 1 s after its start, so it had no earlier `Status` to date them by. Fixed in 8bbe5209. |
+| 9aad7804 | 9201 | Passed | All 63 planted errors fail their checks in this record. |
+| 7a03c19a | 9301, 9302 | 91 violations of final limits, P8, events, readiness and the plan in 9301. One readiness request got 503 in 9302 | The machine, by their times. Both runs shared four cores with the planted errors, at a load average of up to 174 on 32 cores. After their last fault, both stalled for the same 45 s, and their recorders stood still for up to 5.5 and 3.4 s. Leases expired in 9301. Every violation lies in that stall or within 10 s after it. The seeds were not run again. |
+| 3b0044d0 | 9303 | Passed | |
+| f3437c0f | 9101 | Passed | It had the cap of 27 A, and the same restart and pause of the site. |
