@@ -8,7 +8,7 @@ It judged by the diff whether a limit, wait, workload, seed, expected value or e
 
 This is an independent review, run by a model. It read every replaced or deleted line of a test, checker, script or seed list, and compared each new script with the tester's original. All those that have one are equal.
 It read only some of the added tests, and ran no sweep, end-to-end test or case script of these commits. [The recorded check](recorded-check.md#on-the-final-code) has its runs.
-Nobody has reviewed its own commits, 00272a61 and 461e7011.
+Another model, which did not write them, found the reviewer's own 00272a61 and 461e7011 sound. The first adds a required condition before the same recovery, and the second is stricter.
 
 ### Looser than their reasons
 
