@@ -23,7 +23,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 | [Dashboard](#dashboard) | 9 |
 | [Tests and open faults](#tests-and-open-faults) | 6 |
 | [After v0.4.0](#after-v040) | 3 |
-| [After v0.5.0](#after-v050) | 360 |
+| [After v0.5.0](#after-v050) | 361 |
 
 ## OCPP: billing and the CSMS
 
@@ -626,6 +626,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [A new total gave out spare current that a slow charger still held](new-total-gives-held-spare-current.md)
 - [Faults of billing and of OCPP limits that cannot be fixed](ocpp-billing-and-guard-limits.md)
 - [A clock that jumped ahead stopped its vehicle until the next periodic reading](ocpp-clock-jump-ends-lease.md)
+- [A start with the depot's tag after a reconnect joins the previous session](ocpp-depot-tag-after-reconnect-continues-session.md)
 - [An offline start with the depot's tag joined the previous driver's session](ocpp-depot-tag-continues-departed-session.md)
 - [A depot with a faulted connector read `ok`](ocpp-faulted-connector-reads-ok.md)
 - [Sessions were moved by an hour after a charger's clock had been corrected offline](ocpp-inherited-zone-misdates-session.md)
