@@ -71,7 +71,7 @@ function showSignIn(message) {
 async function offerSignOn(button, problem) {
   const authorizationURL = await fetchAuthorizationURL().catch((error) => {
     if (hasStatus(error, 502)) problem.textContent = error.message;
-    else if (error instanceof NoAnswer) void waitForRetry().then(() => button.isConnected && offerSignOn(button, problem));
+    else if (error instanceof NoAnswer) void waitForRetry().then(() => (button.isConnected ? offerSignOn(button, problem) : undefined));
   });
   if (!authorizationURL) return;
   button.hidden = false;
